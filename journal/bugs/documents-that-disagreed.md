@@ -34,7 +34,7 @@ and a *limit* is one that the manual states and that stays.
 | 27 | Frames cross drained or capped links | [Frames now leave in seconds](ecmp-ignores-drain.md). Acknowledgements, and many groups past `max_gbps`, are open. `survey` floods on purpose |
 | 28 | 65,535 ranks in a call, but 32,768 in a launch | The words were wrong, and both pages now give the launch's limit |
 | 29 | Overlapping pauses may last 27 s, but some shorter ones fail | Open: `test_two_short_cuts_that_overlap_cost_only_time_too` and its neighbours |
-| 30 | A rank's death before its first message takes 20 s | [Its own entry](death-before-first-message.md) has what was fixed. A receive from any rank is open: `test_a_receive_from_any_rank_hears_of_a_death_within_seconds` |
+| 30 | A rank's death before its first message takes 20 s | [Fixed](death-before-first-message.md). A receive from any rank is open: `test_a_receive_from_any_rank_hears_of_a_death_within_seconds` |
 | 31 | Errors blame healthy ranks | Open, under "Misleading words" |
 | 32 | After a restart, a receive from any rank needs a controller | Narrowed, and open: `test_no_unused_route_needs_a_controller_long_after_a_restart` |
 | 33 | A restart is a slower step, with no conditions | The guarantee links to its three conditions |

@@ -4,12 +4,15 @@ Found by the model that wrote [the earlier fix](empty-disks-let-revoked-grant-in
 
 **Cause.** Grants waited for most hosts, but a revocation may have reached only one.
 
-**Fix.** After a restore all grants wait for every undrained host on which the store has seen an agent. No date is read.
+**Fix.** After a restore older grants wait for every undrained host on which the store has seen an agent. A new grant shows that it is new by naming the store's present era, so no date is read.
+That also mends a tester's find: a new grant to a name that had once been revoked was dated by that revocation, and waited. The tester was a model too.
+
+**Failed try.** Making all grants wait is simpler, but a new cluster with a read-only folder and no agent then admitted nobody. An earlier bug's script showed that.
 
 **Left.** Suppose that no folder has a note, and that every host that knows is silent. If the store was rolled back to a snapshot and no host that is heard saw a later change, then all is as after a plain restart with those hosts dead.
 The controllers must decide alike in both, and refusing would let one dead host bar every launch and replacement after any restart. Likewise an empty or old store cannot wait for a host on which it has never seen an agent,
 unless a new cluster waits for all of its hosts.
 
-**Test.** `test_a_revocation_holds_though_only_a_silent_host_remembers_it`. `test_a_revocation_outlasts_a_snapshot_that_only_a_silent_host_could_tell_of` shows the rest, and is expected to fail.
+**Test.** `test_a_revocation_holds_though_only_a_silent_host_remembers_it` and `test_a_grant_from_after_the_restore_waits_for_no_host`. `test_a_revocation_outlasts_a_snapshot_that_only_a_silent_host_could_tell_of` shows the rest, and is expected to fail.
 
-**Cost.** After a restore, one dead host holds up all grants, new ones too, until it is drained. The error names it. Running ranks do not wait, and neither does the cluster's own folder.
+**Cost.** After a restore, one dead host holds up all older grants until it is drained. The error names it. Running ranks do not wait, and neither does the cluster's own folder.

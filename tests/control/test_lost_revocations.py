@@ -161,6 +161,15 @@ def test_a_revocation_holds_though_only_a_silent_host_remembers_it(
         assert (admits(lost.bob), admits(lost.ann)) == (False, True)
 
 
+def test_a_grant_from_after_the_restore_waits_for_no_host(tmp_path, short_hearing):
+    lost = Revoked(tmp_path, [1])
+    with lost.service.running():
+        lost.beat(1)
+        words = ["grant", "bob", "-o", tmp_path / "new", "--dir", lost.service.state.path]
+        assert CliRunner().invoke(main, words).exit_code == 0
+        assert admits(StateDir(tmp_path / "new"), timeout_s=10)
+
+
 def test_grants_wait_for_no_host_that_has_been_drained(tmp_path, short_hearing):
     lost = Revoked(tmp_path, [1])
     with lost.service.running():

@@ -11,7 +11,7 @@ from timeweave.cli.options import PATH, state_option
 from timeweave.cli.service import Service, on_service
 from timeweave.errors import TimeweaveError
 from timeweave.remote import admin
-from timeweave.remote.connection import Controllers
+from timeweave.remote.connection import Controllers, Refused
 from timeweave.remote.credentials import check_name, now_us
 from timeweave.remote.statedir import StateDir
 
@@ -30,9 +30,12 @@ def grant(name: str, output: Path, state_dir: Path) -> None:
     state = StateDir(state_dir)
     state.key("launch")  # refuses a granted folder
     check_name(name)
+    era = ""
     with contextlib.closing(Controllers(state, outside=True)) as controllers:
         try:
             names = controllers.call("GET", "/v1/revocations", timeout_s=ASK_FOR_S)
+            with contextlib.suppress(Refused):  # by an earlier release
+                era = controllers.call("GET", "/v1/restore", timeout_s=ASK_FOR_S)["era"]
         except TimeweaveError as error:
             names = {}
             click.echo(
@@ -40,7 +43,7 @@ def grant(name: str, output: Path, state_dir: Path) -> None:
                 f"controllers could not be asked: {error}",
                 err=True,
             )
-    granted = state.grant(name, output, revoked_up_to=names.get(name, 0))
+    granted = state.grant(name, output, revoked_up_to=names.get(name, 0), era=era)
     click.echo(f"Wrote {granted.path}. Make {name} its owner, to use it as TIMEWEAVE_DIR.")
 
 

@@ -49,10 +49,11 @@ def check_name(name: str) -> None:
         )
 
 
-def sign(key: bytes, name: str, launch: str = "", revoked_up_to: int = 0) -> str:
+def sign(key: bytes, name: str, launch: str = "", revoked_up_to: int = 0, era: str = "") -> str:
+    """`era` is the controllers', if a restore makes older grants wait."""
     check_name(name)
     number = max(now_us(), revoked_up_to + 1)
-    return _token(key, f"{name}+{launch}" if launch else name, f"{number}-")
+    return _token(key, f"{name}+{launch}" if launch else name, f"{number}-{era and era + '.'}")
 
 
 def _token(key: bytes, owner: str, number: str) -> str:
@@ -61,9 +62,13 @@ def _token(key: bytes, owner: str, number: str) -> str:
 
 
 def _number_in(token: str) -> str:
-    """With its dash. The tokens of release 0.2 have none."""
-    found = re.search(r":([0-9]{1,19}-)[^:]*\Z", token)
+    """With its dash, and any era with its dot. The tokens of release 0.2 have none."""
+    found = re.search(r":([0-9]{1,19}-(?:\w+\.)?)[^:]*\Z", token)
     return found[1] if found else ""
+
+
+def era_in(token: str) -> str:
+    return _number_in(token).partition("-")[2][:-1]
 
 
 def named_in(token: str) -> str:
@@ -81,7 +86,7 @@ def owner_of(key: bytes, token: str) -> str | None:
 def revoked(token: str, revocations: Revocations) -> str:
     """Why a token that the secret signed no longer counts, if so."""
     name = named_in(token).partition("+")[0]
-    if name in revocations and int(_number_in(token)[:-1] or 0) <= revocations[name]:
+    if name in revocations and int(_number_in(token).partition("-")[0] or 0) <= revocations[name]:
         return f"the credential {name!r} {REVOKED}"
     return ""
 

@@ -165,14 +165,19 @@ class StateDir:
         return True
 
     def grant(
-        self, name: str, path: str | os.PathLike[str], launch: str = "", revoked_up_to: int = 0
+        self,
+        name: str,
+        path: str | os.PathLike[str],
+        launch: str = "",
+        revoked_up_to: int = 0,
+        era: str = "",
     ) -> StateDir:
         """Write a folder whose holder may launch jobs, under this name.
 
         `revoked_up_to` is what the controllers list for it, in case this folder has not noted that.
         """
         revoked_up_to = max(revoked_up_to, self.revocations().get(name, 0))
-        token = credentials.sign(self.key("launch"), name, launch, revoked_up_to)
+        token = credentials.sign(self.key("launch"), name, launch, revoked_up_to, era)
         credential = _Credential(token, self._locator)
         folder = Path(path)
         if folder.exists() and any(folder.iterdir()):

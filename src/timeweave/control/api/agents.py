@@ -12,7 +12,7 @@ from timeweave.control.groups.requests import read_join
 from timeweave.control.leader import Leader
 from timeweave.errors import TimeweaveError
 from timeweave.remote.connection import Refused, refusal_of
-from timeweave.remote.credentials import named_in, revoked
+from timeweave.remote.credentials import era_in, named_in, revoked
 from timeweave.remote.line import OK, Joins, Replies, Reply
 from timeweave.remote.messages import Registration
 from timeweave.remote.telemetry import Heartbeat, HeartbeatAnswer
@@ -83,10 +83,11 @@ async def check_grant(leader: Leader, token: str, joins: Sequence[bytes] = ()) -
     """After a start the hosts are heard first, but not for ranks that their agents have let run."""
     if not (owner := named_in(token)):
         return
-    if not leader.witnesses.can_judge() and not revoked(token, leader.revocations.names):
+    era = era_in(token)
+    if not leader.witnesses.can_judge(era) and not revoked(token, leader.revocations.names):
         are_running = joins and all(read_join(each, owner).generation >= 0 for each in joins)
         if not are_running:
-            await leader.witnesses.until_can_judge()
+            await leader.witnesses.until_can_judge(era)
     if refusal := revoked(token, leader.revocations.names):
         raise Refused(refusal, 403)
 

@@ -243,6 +243,11 @@ async def list_revocations(leader: Leader, request: web.Request) -> object:
     return leader.revocations.names
 
 
+@endpoint("GET", "/v1/restore")
+async def show_restore(leader: Leader, request: web.Request) -> object:
+    return {"era": leader.witnesses.restored_era}
+
+
 @endpoint("PUT", "/v1/revocations")
 async def merge_revocations(leader: Leader, request: web.Request) -> object:
     """It only ever adds, so it may come at any time."""

@@ -9,8 +9,8 @@ controllers start, every agent testifies to what it remembers:
 3. A launch from before the era does not go on while the unheard hosts are enough to have gone on
    without the rest. Under `run` those outside the launch count too, as its replacements, until the
    launch has been seen to work or has gone on.
-4. Grants wait until every host has had its chance. After a restore, or on empty disks, they wait
-   for every host that has had an agent, unless it is drained.
+4. Grants wait until every host has had its chance. After a restore, or on empty disks, older ones
+   wait for every host that has had an agent, unless it is drained.
 5. Rule 3 needs half of a generation to know of a later one. So a group that has shrunk does not
    shrink again before then.
 """
@@ -166,13 +166,18 @@ class Witnesses:
             self._save()
         return hearing.is_over
 
-    def can_judge(self) -> bool:
-        """Rule 4. Until then a grant may be one whose revocation only the hosts remember."""
-        return self.is_over() and self._has_recalled()
+    @property
+    def restored_era(self) -> str:
+        """While grants wait for the hosts. A grant that names it was made after the restore."""
+        return self._hearing.era if self._hearing.is_restored else ""
 
-    async def until_can_judge(self) -> None:
+    def can_judge(self, era: str = "") -> bool:
+        """Rule 4. Until then a grant may be one whose revocation only the hosts remember."""
+        return self.is_over() and (self._has_recalled() or era == self._hearing.era)
+
+    async def until_can_judge(self, era: str) -> None:
         due_s = time.monotonic() + HEARING_S + LOOK_S
-        while not self.can_judge():
+        while not self.can_judge(era):
             if time.monotonic() > due_s:
                 why, advice = "no agent has been heard since the controllers started", "start one"
                 if self._hearing.is_restored and (who := shorten(compress(self._awaited()))):

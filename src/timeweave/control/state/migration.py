@@ -93,6 +93,17 @@ def _latest(plans: list[Plan], own: Plan, company: Company, until: float = inf) 
     return [latest[it] for it in company.demands if it in latest]
 
 
+def _as_printed(plans: list[Plan], own: Plan, company: Company, present: Answer) -> Answer:
+    """A group may have gone back to an earlier plan, so only one that had no other is known."""
+    if not own.given_at:
+        return present
+    given = _latest(plans, own, company, own.given_at)
+    earliest = _latest(plans[::-1], own, company, own.given_at)
+    if given != earliest or len(given) < len(company.demands):
+        return replace(present, partial=True)
+    return replace(present, plans=tuple(it.key for it in given))
+
+
 def _company(old: Company | None, only: Demand) -> Company:
     if old is None or not old.shape:
         return Company("", (only,))
@@ -112,9 +123,7 @@ def _migrated(catalog: Catalog, name: str, old: OldJob, stored: list[Plan]) -> J
         answer = Answer(
             tuple(it.key for it in plans), company.shape, lead, company.extent, lead > 0
         )
-        given = tuple(it.key for it in _latest(stored, own, company, own.given_at))
-        printed = len(given) == len(company.demands)
-        catalog.answers.note(name, replace(answer, plans=given) if printed else answer, printed)
+        catalog.answers.note(name, _as_printed(stored, own, company, answer), bool(own.given_at))
         if len(plans) < len(company.demands):
             asked.insert(0, OldRequest(own.demand, weight, old.submitted_at, company))
     requests: dict[str, Request] = {}
