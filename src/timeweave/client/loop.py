@@ -19,7 +19,7 @@ import os
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cache, partial
 from math import inf
 from typing import Any, TypeVar, cast
@@ -35,6 +35,7 @@ from timeweave.client.idle import Deserted, Idle
 from timeweave.client.joining import Joiner
 from timeweave.client.lookout import Lookout
 from timeweave.client.parting import compare_replicas
+from timeweave.client.pending import owed_callbacks
 from timeweave.client.recovery import (
     Behind,
     Keeper,
@@ -58,13 +59,14 @@ from timeweave.errors import (
 from timeweave.model.cause import MOST_NAMED, Cause, Kind
 from timeweave.model.custody import NOT_HELD, Custody, Number
 from timeweave.model.membership import SILENCE_S
-from timeweave.remote.rendezvous import NO_RECORD, Answer, Join, name_ranks
+from timeweave.remote.rendezvous import NO_RECORD, Answer, Join, family_of, name_ranks
 
 T = TypeVar("T")
 Update = TypeVar("Update")
 
 MAX_FAILURES = 20  # in a row with no step between, which no passing fault explains
 RETRY_S = 0.1  # before asking again to join, or whether a missing rank has come
+CALLBACK_S = 1e-4  # between looks at whether other threads have run a step's callbacks
 ANNOUNCE_S = 10.0  # for telling the controllers of the end, which may need a new leader
 AWAITING = (
     "the job lacks %s, and waits up to %.0f s for a spare, "
@@ -101,10 +103,21 @@ def make_step(
         loop.fail(error)
     except Exception:
         loop.state.keeper.await_copies()  # for a further run
+        _let_collectives_end(loop.group)
         raise
     else:
         if loop.commit():
             apply(loop.state, update)
+
+
+def _let_collectives_end(group: Group) -> None:
+    """An abort would fail a slower rank's step before it had met the same exception."""
+    for call in group._channel.ledger.open.copy():
+        with suppress(CollectiveError):
+            call.pending.let_end()
+    for subgroup in group._subgroups:
+        if not (subgroup._closed or family_of(subgroup._request.group)):
+            _let_collectives_end(subgroup)
 
 
 def read_steps(steps: int | None) -> float:
@@ -277,6 +290,7 @@ class Loop:
         self._failures, self._failing_s = 0, inf  # since the last step, and when the first was
         self._unfit: tuple[int, ...] = ()  # as in `Custody`
         group._family.is_under_run = True
+        self._callbacks = owed_callbacks.setdefault(group._family, {})
         if group._is_first and group.rank == 0:
             log.info("a replacement for a rank needs TIMEWEAVE_LAUNCH_ID=%s", group.launch_id)
 
@@ -318,6 +332,12 @@ class Loop:
     def finish_calls(self) -> None:
         self._keeper.follow_timeout()
         self.group._finish_calls()
+        due_s = time.monotonic() + (timeout_s := self.group.arrival_timeout_s)
+        while any(call.outcome for call in self._callbacks.copy().values()):
+            if time.monotonic() > due_s:
+                self._callbacks.clear()
+                raise CollectiveError(f"a call's callback has not returned within {timeout_s:g} s")
+            time.sleep(CALLBACK_S)
 
     def commit(self) -> bool:
         """Whether the step counts. If so, the caller must apply it. Its calls must have ended."""

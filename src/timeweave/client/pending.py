@@ -11,6 +11,7 @@ import weakref
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
+from functools import partial
 from math import inf
 from typing import TYPE_CHECKING, Any, Self
 
@@ -20,6 +21,7 @@ from timeweave.errors import CollectiveError, OutcomeUnknown, TimeweaveError
 
 if TYPE_CHECKING:
     from timeweave.client.channel import Channel
+    from timeweave.client.family import Family
 
 log = logging.getLogger(__name__)
 
@@ -67,11 +69,17 @@ def _is_calling_back() -> bool:
     return any(frame.f_code is _call_back.__code__ for frame, _ in frames)
 
 
+# For each family under `run`: the callbacks that have yet to return, with their calls.
+owed_callbacks: weakref.WeakKeyDictionary[Family, dict[object, Notifier]]
+owed_callbacks = weakref.WeakKeyDictionary()
+
+
 class Notifier:
     """An outcome that is set once, and the callbacks that wait for it."""
 
     _was_interrupted = False  # in a wait
     has_raised = False  # to the thread that started it, which then decides what follows
+    _owed: dict[object, Notifier]  # once it has a callback
     _told: weakref.ref[CollectiveError] | None = None
 
     def __init__(self) -> None:
@@ -80,6 +88,10 @@ class Notifier:
         self.callbacks: list[Callable[[Any], object]] = []
         self._starter = threading.get_ident()
 
+    @property
+    def _family(self) -> Family:
+        raise NotImplementedError
+
     def add_done_callback(self, callback: Callable[[Self], object]) -> None:
         """Run `callback` on the group's own thread when the call ends, or here if it has ended.
 
@@ -87,6 +99,8 @@ class Notifier:
         """
         # With no lock, which a signal's handler could interrupt: whoever takes it out runs it.
         if self.outcome is None:
+            owed = self._owed = owed_callbacks.get(self._family, {})
+            owed[callback := partial(callback)] = self
             self.callbacks.append(callback)
             if self.outcome is None:
                 return
@@ -94,6 +108,7 @@ class Notifier:
                 self.callbacks.remove(callback)
             except ValueError:
                 return
+            owed.pop(callback, None)
         _call_back(callback, self)
 
     def run_callbacks(self, on_own_thread: bool) -> None:
@@ -109,6 +124,8 @@ class Notifier:
                 if not on_own_thread and not isinstance(error, Exception):
                     raise
                 log.exception("a call's callback failed")
+            finally:
+                self._owed.pop(callback, None)
 
     def _error(self) -> CollectiveError:
         """The program gets a copy, or the group would keep its traceback and all arrays there."""
@@ -156,6 +173,10 @@ class Pending(Notifier):
         self._channel, self._starter = channel, threading.get_ident()
         self.outcome, self.callbacks = None, []  # in place of a call, on every call's path
         self.number: float = inf  # in its ledger, for the group's own use
+
+    @property
+    def _family(self) -> Family:
+        return self._channel._family
 
     @property
     def step(self) -> float:

@@ -64,7 +64,7 @@ class Unsearched(Exception):
 
 
 class Behind(Exception):
-    """Raised on all ranks: some have come from the run before, and now go back to their program."""
+    """Raised on all ranks: this generation has only handed the state over, and makes no step."""
 
 
 class Keeper(ABC):
@@ -80,6 +80,7 @@ class Keeper(ABC):
         self.run = 0  # that it is in, or was last in
         self.first_step, self.start, self.is_opening = 0, -1, False  # as in `Custody`
         self.is_behind = False  # its program is still in the run before
+        self.is_stale = False  # it has since missed a run, and so perhaps a change after that
         self.is_touched = False  # by the program, as in `State`, before this run
         self._unsure_step = 0  # `first_step`, if the processes that are yet to meet have changed it
         self._left_as: object = None  # the arrays, as the last run left them
@@ -136,12 +137,13 @@ class Keeper(ABC):
 
     def note_commit(self) -> None:
         """The step that began at the state's number counts."""
-        self.floor, self.is_opening = max(self.floor, self.state.number), False
+        self.floor = max(self.floor, self.state.number)
+        self.is_touched = self.is_opening = False
 
     def rest(self) -> None:  # noqa: B027
         """A run has ended: free what the next does not need."""
 
-    def hand_over(self, behind: Collection[int], steps: int) -> None:  # noqa: B027
+    def hand_over(self, behind: Collection[int]) -> None:  # noqa: B027
         """Give these ranks what the run before left of the shards that have since been lost."""
 
     def take_left(self) -> bool:
@@ -159,8 +161,8 @@ class Keeper(ABC):
         rank = self.state.rank if self.state.sections else 0
         return digest_of(repr((step, rank, fingerprint)).encode()) >> 1
 
-    def reopen(self, code: object, run: int, has_returned: bool) -> None:
-        """Rule 6, before a further call of `run`. `has_returned` if the call before was its own."""
+    def reopen(self, code: object, run: int) -> None:
+        """Rule 6, before a further call of `run`."""
         state, fingerprint = self.state, self._fingerprint()
         is_changed, is_alike = fingerprint != self._left_as, likeness(code) == self._left_code
         if state.is_torn and state.number != NOT_HELD:
@@ -181,14 +183,22 @@ class Keeper(ABC):
         self._unsure_step = state.step + 1 if state.sections and run != self.run else 0
         self._left_as, self._left_code, self.code, self.run = fingerprint, likeness(code), code, run
 
+    def go_back(self) -> None:
+        """That call has turned out to go on with the same run."""
+        self.is_touched = self.is_opening = False
+
     def found(self, generation: int, has_restore: bool) -> None:
         """It begins a run with the arrays that it was given, unless they are half written."""
         state, self._is_founder, self.is_proven = self.state, True, True
         counts = not state.is_torn and (state.number != NOT_HELD or not has_restore)
         state.mark(Number(generation, state.step) if counts else NOT_HELD)
 
+    def rank_for(self, rank: int) -> int:
+        """The id whose state it needs. A guest, which is to take a drained host's, has another."""
+        return rank % self.group._identity.size
+
     def take_rank(self, rank: int) -> None:
-        if rank != self.state.rank:
+        if (rank := self.rank_for(rank)) != self.state.rank:
             self.has_moved, self._is_founder, self._found = True, False, None
         self.state.rank = rank
 
@@ -219,15 +229,18 @@ class Keeper(ABC):
         behind = self._introduce(bool(restore), steps)
         number = self._compare_patiently()
         if behind:
-            self.hand_over(behind, steps)
+            self.hand_over(behind)
             raise Behind
         if number == NOT_HELD or number < self.floor:
             if not self.take_left():
                 self._search(restore)
             number = self._compare_patiently()
         self._is_founder, self._found, self._unsure_step = False, None, 0
+        self.is_stale = False
         self.share()
         self.state.mark(number)
+        if max(self.group.members) >= self.group._identity.size:
+            raise Behind
 
     def _compare_patiently(self) -> Number:
         """All have just been heard from, and none is late for having more to hash."""
@@ -287,6 +300,10 @@ class Keeper(ABC):
             raise self._loss("not every rank has a checkpoint of the same step")
         elif are_founders.all() and are_enough(are_untorn) and (is_full or not is_start):
             step, holds = state.step, not state.is_torn
+        elif state.sections and group._request.run and self.floor == NOT_HELD:
+            raise self._loss(
+                "a new sharded State needs every rank on the process that it was launched as"
+            )
         else:
             raise self._loss(
                 "no rank has a checkpoint" if restore else "run() was given no restore function"
@@ -321,6 +338,8 @@ class Replicas(Keeper):
         return "the names, shapes or dtypes", "\n".join(part.layout for part in self.state.parts)
 
     def compare(self) -> Number:
+        if self.is_stale and self.first_step > self.state.step:
+            self.state.mark(NOT_HELD)
         self._holdings = compare(self.group, self.state)
         return self._holdings.number if all(self._holdings.holders) else NOT_HELD
 

@@ -6,11 +6,13 @@
 3. A process that the job has left behind in an earlier run returns from that run with no state,
    since only the program's later call has the code for the present one.
 4. After an exception, the next call begins a new run only if it does so on every member, and is not
-   just another try with the same arguments. Otherwise the process goes back into the run that it
-   left, if it has that run's code.
+   just another try at a step whose calls or `apply` failed. Otherwise the process goes back into
+   the run that it left, if it has that run's code.
 5. Until a further run of a sharded state has made a step, an idle process waits for a place from
    within the run before: it is *behind*. If it gets one, that run returns with the lost rank's
    state, so that the program can do to it what it does between the two. The others wait meanwhile.
+6. If an exception ended the run, such a process raises one of that class. So does one with no state
+   if the members repeated their call, since a return might end its program's loop of tries.
 """
 
 from __future__ import annotations
@@ -34,7 +36,7 @@ from timeweave.client.group import Group, connect
 from timeweave.client.idle import Idle, Overtaken, longest_rest_s
 from timeweave.client.joining import GREETING_S, Joiner
 from timeweave.client.loop import Loop, Update
-from timeweave.client.recovery import Keeper, Restore
+from timeweave.client.recovery import Keeper, Restore, digest_of
 from timeweave.client.state import State
 from timeweave.errors import (
     CollectiveError,
@@ -44,7 +46,7 @@ from timeweave.errors import (
     StateError,
     TimeweaveError,
 )
-from timeweave.model.custody import NOT_HELD
+from timeweave.model.custody import NOT_HELD, Stop
 from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import POLL_S, RESTING, Join
 
@@ -128,14 +130,18 @@ def run(
                 keeper.note_arrays(as_compared=has_ended)
 
     def follow(course: Course) -> None:
-        """Rules 3 and 5."""
-        state.pass_over(step := course.stopped_at.get(course.run, steps))
+        """Rules 3, 5 and 6."""
+        stop = course.stops.get(course.run)
+        state.pass_over(step := stop.step if stop else steps)
         course.finish(has_taken_part=False)
-        if state.sections and course.is_opening:
+        error = _like_that_of(stop) if stop else None
+        if state.sections and course.is_opening and (error is not None or not stop):
             with course.being_behind(), suppress(JobEnded, Overtaken):
                 take_part()
             if state.number == NOT_HELD:
                 state.pass_over(step)
+        if stop and error is not None and (stop.is_repeated or state.number != NOT_HELD):
+            raise error from None
 
     while True:
         try:
@@ -153,11 +159,34 @@ def run(
             follow(course)
         except BaseException as error:
             if course and not isinstance(error, TimeweaveError):
-                course.interrupt(inf if isinstance(error, StopIteration) else last, state.step)
+                course.interrupt(error, last, state.step)
             raise
         finally:
             state.hand_back()
         return
+
+
+def _named(kind: type) -> int:
+    return digest_of(f"{kind.__module__}.{kind.__qualname__}".encode()) >> 1
+
+
+def _like_that_of(stop: Stop) -> Exception | None:
+    """With no arguments. None if this process has no such class."""
+    kinds = [Exception]
+    for kind in kinds:
+        kinds += reversed(type.__subclasses__(kind))
+        with suppress(TypeError):
+            if _named(kind) == stop.error:
+                error = kind.__new__(kind)
+                error.add_note(f"this ended run() on the job's members, at step {stop.step}")
+                return error
+    return None
+
+
+def _comes_of_a_call(error: BaseException | None) -> bool:
+    return error is not None and (
+        isinstance(error, CollectiveError) or _comes_of_a_call(error.__context__)
+    )
 
 
 def _sources(functions: Any) -> list[object]:
@@ -190,8 +219,9 @@ class Course:
         self._group: Group | None = None
         self._keeper: Callable[[], Keeper | None] = lambda: None  # of the last run
         self._keepers: weakref.WeakSet[Keeper] = weakref.WeakSet()  # of all runs
-        self.stopped_at: dict[int, int] = {}  # the step at which an exception ended each run
+        self.stops: dict[int, Stop] = {}  # by run
         self._raised_at: float | None = None  # the `steps` of a run that an exception ended
+        self._has_failed = False  # a call, which led to that exception
         self._resting: AgentSocket | None = None
 
     @classmethod
@@ -245,14 +275,14 @@ class Course:
             self.leave()
         since_s, place, keeper = time.monotonic(), self._place, self._kept(state)
         raised_at, last = self._raised_at, self._keeper()
-        is_retry = bool(
-            keeper and keeper is last and keeper.code == code and raised_at == steps < inf
-        )
         has_its_code = not last or _sources(last.code) == _sources(code)
+        is_repeated = bool(keeper and keeper is last and has_its_code and raised_at == steps)
+        is_retry = is_repeated and (self._has_failed or state.is_torn)
+        if is_repeated:
+            self.stops[self.run] = self.stops[self.run]._replace(is_repeated=True)
         may_stay = raised_at is not None and not is_retry
         if keeper:
-            has_returned = raised_at is None and keeper.run == self.run - 1
-            keeper.reopen(code, self.run + may_stay, has_returned)
+            keeper.reopen(code, self.run + may_stay)
         self.run, self._raised_at = self.run + may_stay, None
         if keeper and self.run > place.run:  # a step of that run cannot be made again in this one
             keeper.floor = max(keeper.floor, state.number)
@@ -264,7 +294,7 @@ class Course:
 
         def ask() -> Join:
             custody = loops.custody_of(keeper, since_s, timeout_s)
-            custody = replace(custody, stopped_at=self.stopped_at.get(self.run - 1, -1))
+            custody = replace(custody, stop=self.stops.get(self.run - 1))
             return replace(asked, custody=custody)
 
         try:
@@ -277,7 +307,9 @@ class Course:
             self._start_afresh()
             self._group = loops.enter(identity, first, timeout_s, Idle(first, timeout_s))
         has_gone_back, self.run = self._group._request.run < self.run, self._group._request.run
-        self.stopped_at.pop(self.run, None)
+        self.stops.pop(self.run, None)
+        if has_gone_back and keeper:
+            keeper.go_back()
         if has_gone_back and not has_its_code:
             self._group.close()
             raise StateError(
@@ -295,6 +327,8 @@ class Course:
         else:
             is_founder = admission.is_first or (admission.begins_run and has_stayed)
             is_founder &= not self._is_behind
+            if state.sections and self._place.ranks[0] != self.first.ranks[0]:
+                is_founder = False  # its arrays may be those of either rank
             keeper = loops.new_keeper(group, state, self.first.ranks[0], is_founder, has_restore)
         state.keeper, self._keeper, keeper.code = keeper, weakref.ref(keeper), code
         keeper.run, keeper.is_behind = self.run - self._is_behind, self._is_behind
@@ -315,10 +349,14 @@ class Course:
         self.run += 1
         if has_taken_part:
             self._rest()
+        else:
+            for keeper in self._keepers:
+                keeper.is_stale = True
 
-    def interrupt(self, steps: float, step: int) -> None:
+    def interrupt(self, error: BaseException, steps: float, step: int) -> None:
         if self._place.generation >= 0:
-            self._raised_at, self.stopped_at[self.run] = steps, step
+            self._raised_at, self.stops[self.run] = steps, Stop(step, _named(type(error)))
+            self._has_failed = _comes_of_a_call(error)
             self._rest()
 
     def miss_the_end(self) -> None:
@@ -342,7 +380,7 @@ class Course:
                         log.warning(BEHIND, behind)
                     self._present = answer.run
                     self._opening = answer.run if answer.is_opening else -1
-                    self.stopped_at |= answer.stopped_at
+                    self.stops |= answer.stops
                     return answer.run
                 if answer.restarted and not (answer.resting or self.first.is_spare):
                     raise StateError(RESTARTED) from None

@@ -88,18 +88,24 @@ class Shards(Keeper):
     def compare(self) -> Number:
         group = self.group
         self.keep()
-        changes = [field for shelf in self._shelves for field in shelf.changed]
+        changes = [field for shelf in self._shelves for field in (*shelf.changed, shelf.is_new)]
         most = max(len(shelf.images) for shelf in self._shelves)
         table = gather(group, np.array([group.rank, group._channel.agent.rack, most, *changes]))
         firsts, racks, counts = table.T[:3]
         places = {
             rank: (int(racks[rank]), group.hosts[rank]) for rank in sorted({*firsts.tolist()})
         }
-        self._first_ids = [group.members[rank] for rank in places]
+        self._first_ids = [self.rank_for(group.members[rank]) for rank in places]
+        missed: list[_Shelf] = []  # the changes that the others made to these
         for shelf, rows in zip(
             self._shelves, np.hsplit(table[:, 3:], len(self._shelves)), strict=True
         ):
-            shelf.drop_untrue(max(Number(*row) for row in rows.tolist()))
+            shelf.drop_untrue(max(Number(*row) for row in rows[:, :2].tolist()))
+            if self.is_stale and rows[:, 2].any() and not shelf.is_new:
+                missed.append(shelf)
+        for shelf in missed:
+            self.state.mark(NOT_HELD)
+            shelf.images = [image for image in shelf.images if image.label.number < NOT_HELD]
         whole = [shelf.compare(group, places, int(counts.max())) for shelf in self._shelves]
         self._number = max([NOT_HELD, *set.intersection(*whole)])
         for shelf in self._shelves:
@@ -132,12 +138,12 @@ class Shards(Keeper):
             for rank in set(shelf.lacking(self.floor)) - set(shelf.lacking(as_left(self.floor)))
         }
 
-    def hand_over(self, behind: Collection[int], steps: int) -> None:
+    def hand_over(self, behind: Collection[int]) -> None:
         left, heirs = as_left(self.floor), self._bereft().intersection(behind)
         heirs.difference_update(*(shelf.lacking(left) for shelf in self._shelves))
         for shelf in self._shelves:
             shelf.fetch(self.group, left, heirs)
-        if self.group.rank in heirs and steps == left.step:
+        if self.group.rank in heirs and self.state.step == left.step:
             for shelf in self._shelves:
                 shelf.renumber(left, self.floor, [self.group.rank])
             self._load(self.floor)
@@ -175,7 +181,7 @@ class Shards(Keeper):
         self._load(self.state.number)
 
     def take_rank(self, rank: int) -> None:
-        if rank != self.state.rank:
+        if self.rank_for(rank) != self.state.rank:
             self.keep()
             self.state.mark(NOT_HELD)
         super().take_rank(rank)
@@ -215,16 +221,21 @@ class Shards(Keeper):
         for shelf in self._shelves:
             shelf.unused.clear()
 
-    def reopen(self, code: object, run: int, has_returned: bool) -> None:
-        is_further = run != self.run
-        super().reopen(code, run, has_returned)
-        if (number := self.state.number) != NOT_HELD:
-            self.is_opening = has_returned if is_further else self.is_opening
+    def reopen(self, code: object, run: int) -> None:
+        is_further, is_next = run != self.run, run == self.run + 1
+        super().reopen(code, run)
+        if (number := self.state.number) != NOT_HELD and is_further:
+            self.is_opening = is_next
         for shelf in self._shelves:
             if is_further:
                 shelf.set_aside()
             if number != NOT_HELD:
                 shelf.keep_again(number)
+
+    def go_back(self) -> None:
+        super().go_back()
+        for shelf in self._shelves:
+            shelf.take_back()
 
     def held(self, numbers: Collection[Number]) -> tuple[Held, ...]:
         """Until they have compared, all processes are taken to have as many ranks as this one."""
@@ -262,6 +273,7 @@ class _Shelf:
         self._arriving: list[tuple[Pending, Image, Label]] = []
         self._layout = digest_of(section.layout.encode())
         self.changed = NOT_HELD  # at which the program changed its arrays, between two tries
+        self.is_new = False  # it changed them between two runs, and no step has followed
         # From the last comparison:
         self.holders: dict[Number, dict[int, set[int]]] = {}  # of each shard
         self.lags = False  # some shard has no replica far enough away
@@ -287,6 +299,8 @@ class _Shelf:
         if old := self._find(number, self.own_shard):
             self.images.remove(old)
         self.keep(number)
+        if left := self._find(as_left(number), self.own_shard):
+            self.is_new = _row(left)[1:] != _row(self.own_at(number))[1:]
         if old and _row(old) != _row(self.own_at(number)):
             self.changed = number
             self.drop_untrue(number)
@@ -296,6 +310,13 @@ class _Shelf:
         self.images = [image for image in self.images if image.label.number > NOT_HELD]
         for image in self.images:
             image.label = image.label._replace(origin=as_left(image.label.number).origin)
+
+    def take_back(self) -> None:
+        """The reverse, but for what its arrays have replaced."""
+        for image in self.images:
+            number = as_left(image.label.number)
+            if number > NOT_HELD and not self._find(number, image.label.shard):
+                image.label = image.label._replace(origin=number.origin)
 
     def renumber(self, old: Number, new: Number, ranks: Collection[int]) -> None:
         """The images of these processes' shards."""
@@ -310,6 +331,7 @@ class _Shelf:
 
     def drop_all_but(self, number: Number) -> None:
         """Rule 4."""
+        self.is_new = False
         dropped = [image for image in self.images if image.label.number != number]
         self.images = [image for image in self.images if image.label.number == number]
         self.unused = (dropped + self.unused)[: len(self.images)]

@@ -11,6 +11,7 @@ import numpy as np
 from timeweave.client.bell import Bell
 from timeweave.client.entry import tries_from_entry
 from timeweave.client.errors_met import Way
+from timeweave.client.family import Family
 from timeweave.client.pending import Notifier, Receipt
 from timeweave.errors import CollectiveError, OutcomeUnknown
 
@@ -72,6 +73,10 @@ class Transfer(Notifier):
     def pending(self) -> Transfer:
         """For the group's own use, as is `delivered`: the same as a collective's."""
         return self
+
+    @property
+    def _family(self) -> Family:
+        return self._pairs.group._family
 
     @property
     def delivered(self) -> bool:

@@ -31,6 +31,14 @@ class Held(NamedTuple):
     )
 
 
+class Stop(NamedTuple):
+    """How an exception ended a run."""
+
+    step: int
+    error: int  # a digest of its class's name
+    is_repeated: bool = False  # the program then made the same call again
+
+
 class Custody(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     held: tuple[Held, ...] = ()
     floor: Number = NOT_HELD  # from which the last step that counts began. Any below is outdated
@@ -39,4 +47,4 @@ class Custody(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     first_step: int = 0  # before which its run cannot make steps again
     start: int = -1  # a digest of its state as it began a further run
     is_opening: bool = False  # its shards are from the run before, and this one has made no step
-    stopped_at: int = -1  # the step at which an exception ended the run before, if one did
+    stop: Stop | None = None  # of the run before

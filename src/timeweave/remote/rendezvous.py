@@ -12,7 +12,7 @@ from urllib.parse import quote, unquote
 import msgspec
 
 from timeweave.model.cause import Cause
-from timeweave.model.custody import NOT_HELD, Custody, Number
+from timeweave.model.custody import NOT_HELD, Custody, Number, Stop
 from timeweave.model.membership import SILENCE_S, Departure, Membership, Silence
 
 PATH = "/v1/groups/join"
@@ -206,7 +206,7 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     first_step: int = 0
     starts: frozenset[int] = frozenset()  # each process's `Custody.start`
     is_opening: bool = False  # a lost rank's shard can yet be had as the run before left it
-    stopped_at: dict[int, int] = {}  # to one that `asks_run`: likewise, by run
+    stops: dict[int, Stop] = {}  # to one that `asks_run`: likewise, by run
 
 
 class Seated(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -8,6 +8,7 @@ import pytest
 
 import timeweave
 from tests.client.simulation import epochs
+from tests.client.simulation.planting import nothing
 from tests.client.simulation.programs import Script, keywords, staged
 from timeweave import State, StateError
 from timeweave.client.shards import Shards
@@ -242,23 +243,139 @@ def test_so_it_does_if_the_rank_is_lost_as_the_next_run_begins(moment, monkeypat
         assert job.shards() == [50, 5050, 50]
 
 
-@pytest.mark.parametrize("what", ["an exception", "another state"])
-def test_a_change_that_no_spare_can_make_again_ends_the_job(what):
+def test_so_it_does_for_a_change_in_the_handler_of_the_exception_that_ended_the_run():
     def program(job, state, run):
         try:
-            run(state, job.converge if what == "an exception" else job.compute, job.apply, 6)
+            run(state, job.converge, job.apply)
         except LookupError:
-            state["own"] += 5000 * (state.rank == 1)
+            doubles_the_rate_and_changes_a_shard(state)
             stage.sleep(8)
-        if what == "another state":
-            state["own"] += 5000 * (state.rank == 1)
-            run(State(), job.compute, lambda *_: None, 10)
         run(state, job.compute, job.apply, 30)
 
     with staged(4) as stage:
         (job := Job(stage, program)).reach(5)
         job.kill(1)
-        assert all("may have changed since the last run()" in str(end) for end in job.ends())
+        assert job.shards() == [55, 5055, 55]
+
+
+@pytest.mark.parametrize(("fault", "part"), [("kill", "own"), ("drain", "own"), ("drain", "rate")])
+def test_a_change_that_a_rank_missed_during_another_states_run_is_not_dropped(fault, part):
+    def program(job, state, run):
+        run(state, job.compute, job.apply, 5)
+        run(scores := State(), job.compute, lambda *_: None, 30)
+        state[part] += 99 * (scores.rank >= 0)
+        stage.sleep(8 * (scores.rank == 0))
+        run(state, job.compute, job.apply, 10)
+
+    with staged(4) as stage:
+        (job := Job(stage, program)).reach(5)
+        job.kill(1) if fault == "kill" else stage.cluster.drained.add("h1")
+        if part == "rate":
+            assert job.shards() == [505] * 3
+        else:
+            assert "may have changed since the last run()" in str(job.ends()[0])
+
+
+@pytest.mark.parametrize("shape", ["epochs", "tries"])
+def test_a_spare_keeps_count_of_equal_calls_that_exceptions_end(shape):
+    def program(job, state, run):
+        def compute(group, state):
+            job.compute(group, state)
+            if state.step == end:
+                raise LookupError
+
+        for end in 10, 20, 30:
+            with suppress(LookupError):
+                run(state, compute, job.apply, 30)
+                if shape == "tries":
+                    break
+            state["rate"] = end
+
+    with staged(4) as stage:
+        (job := Job(stage, program)).reach(11)
+        job.kill(1)
+        assert job.shards() == [310] * 3
+
+
+def test_a_member_that_is_busy_between_two_such_calls_is_awaited():
+    def program(job, _, run):
+        def compute(group, state):
+            sizes.add(group.size)
+            job.compute(group, state)
+            if state.step == end:
+                raise LookupError
+
+        state = State()
+        for end in 3, 99:
+            with suppress(LookupError):
+                run(state, compute, nothing, 6)
+            stage.sleep(60 * (state.rank == 0 and end == 3))
+
+    with staged(3) as stage:
+        sizes = set()
+        Job(stage, program, 3, spares=0, arrival_timeout_s=120).ends()
+        assert sizes == {3}
+
+
+def with_a_new_state(job, state, run):
+    run(state, job.compute, job.apply, 100)
+    job.stage.sleep(8 * (state.rank == 0))
+    run(State({"rate": state["rate"]}, {"own": state["own"]}), job.compute, job.apply, 10)
+
+
+def test_a_drain_waits_until_a_new_state_is_held():
+    with staged(4) as stage:
+        (job := Job(stage, with_a_new_state)).reach(100)
+        stage.cluster.drained.add("h1")
+        assert job.shards() == [110] * 3
+
+
+def test_a_new_state_of_ranks_that_have_changed_places_is_refused():
+    with staged(4) as stage:
+        job = Job(stage, with_a_new_state)
+        for host in range(4):
+            job.reach(1 + 20 * host)
+            stage.cluster.drained.clear()
+            stage.cluster.drained.add(f"h{host}")
+        assert "launched as" in str(job.ends()[0])
+
+
+def test_a_run_may_end_with_a_call_in_flight_that_a_slower_rank_has_yet_to_make():
+    def program(job, state, run):
+        def compute(group, state):
+            stage.sleep(2 * (group.rank == 2))
+            group.start.barrier()
+            if state.step == 5:
+                raise LookupError
+
+        with suppress(LookupError):
+            run(state := State({name: state[name] for name in state}), compute, job.apply)
+        run(state, job.compute, job.apply, 10)
+
+    with staged(3) as stage:
+        assert Job(stage, program, 3, spares=0).shards() == [10] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="the step must be made again, and one rank has left its run")
+def test_a_host_may_die_while_only_some_ranks_have_met_the_exception_that_ends_a_run():
+    def program(job, state, run):
+        def compute(group, state):
+            if state.step == 5:
+                raise LookupError
+            job.compute(group, state)
+
+        def apply(state, _):
+            job.apply(state, _)
+            stage.sleep(10 * (state.rank == 0 and state.step == 4))
+
+        with suppress(LookupError):
+            run(state, compute, apply)
+        run(state, job.compute, job.apply, 10)
+
+    with staged(4) as stage:
+        (job := Job(stage, program, rejoin_timeout_s=30)).reach(5)
+        job.kill(1)
+        assert job.shards() == [10] * 3
 
 
 class Saving(Job):

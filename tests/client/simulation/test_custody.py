@@ -351,11 +351,22 @@ def test_copies_wait_as_long_as_the_group_does():
         assert stage.results(scripts) == [None] * 2 and not failures
 
 
-@pytest.mark.xfail(strict=True, reason="no member would stay to hand over the state")
 def test_a_drain_moves_a_job_of_one_host_to_its_spare():
     with sharded(hosts=1) as job:
         strike(job, "drain", "h0")
         assert job.run(30, lambda: job.present == ("h1",))
+
+
+@pytest.mark.parametrize("per_host", [1, 2])
+@pytest.mark.parametrize("fault", [(), ("kill", "h1"), ("exit", "h1"), ("freeze", "h0")], ids=str)
+def test_it_moves_there_and_back_through_a_fault_in_the_handover(fault, per_host):
+    with sharded(hosts=1, per_host=per_host) as job:
+        job.at_next("fetch", fault and (lambda: strike(job, *fault, 40)))
+        for old, new in ("h0", "h1"), ("h1", "h0"):
+            job.cluster.drained.clear()
+            job.cluster.drained.add(old)
+            assert job.run(120, lambda new=new: job.present == (new,) * per_host)
+            job.make_steps(3)
 
 
 def test_a_drained_host_keeps_its_ranks_if_the_spare_does_not_fit():
@@ -364,3 +375,20 @@ def test_a_drained_host_keeps_its_ranks_if_the_spare_does_not_fit():
         stage.kernel.run(1)
         stage.cluster.drained.add("h1")
         assert stage.results(scripts)[:2] == [[100], [101, 101]]
+
+
+def test_apply_waits_for_the_callbacks_of_its_steps_calls():
+    def compute(group, _):
+        stage.sleep(group.rank)
+        call, update = group.subgroup(range(2)).start.barrier(), []
+        call.add_done_callback(lambda _: (stage.sleep(0.2 * (1 - group.rank)), update.append(1)))
+        return update
+
+    def main(rank):
+        given = keywords(stage.cluster, rank, 2, rank)
+        timeweave.run(State(), compute, lambda _, update: applied.extend(update), 3, **given)
+
+    with staged(2) as stage:
+        applied = []
+        stage.results([Script(stage.cluster, lambda rank=rank: main(rank)) for rank in range(2)])
+        assert len(applied) == 6

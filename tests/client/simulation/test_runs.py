@@ -150,12 +150,25 @@ def test_a_lost_state_is_not_made_again_by_another_phases_code():
         assert all("an earlier run() had another" in str(end) for end in stage.results(scripts))
 
 
-@pytest.mark.xfail(strict=True, reason="a spare must hear of its job's end within 30 s")
 def test_a_spare_outlasts_a_long_rest_after_the_first_run():
     with staged(4) as stage:
         job = Phases(stage, "replicated", between=lambda _: stage.sleep(40), spares=1)
         job.reach(STEPS + 2)
         assert not job.scripts[3].ended
+
+
+def test_but_it_joins_the_members_in_a_plain_group_after_their_last_run():
+    def main(rank):
+        given = keywords(stage.cluster, rank, 3, rank)
+        with contextlib.suppress(timeweave.JobEnded):
+            timeweave.run(State(), lambda *_: None, lambda *_: None, 3, spares=1, **given)
+            stage.sleep(25)
+        with timeweave.connect(**given) as group:
+            return group.size
+
+    with staged(3) as stage:
+        scripts = [Script(stage.cluster, lambda rank=rank: main(rank)) for rank in range(3)]
+        assert stage.results(scripts, within_s=40) == [3] * 3
 
 
 def test_a_host_does_not_send_a_question_about_the_run_together_with_requests_to_join():

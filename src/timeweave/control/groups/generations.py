@@ -39,9 +39,9 @@ import msgspec
 from timeweave.control.groups.blame import Blame
 from timeweave.control.groups.custody import Custodian, Stray, fits, newest
 from timeweave.control.groups.muster import Contacts
-from timeweave.control.groups.spares import Place, Spares, places_of
+from timeweave.control.groups.spares import Place, Spares, as_heir, places_of
 from timeweave.control.groups.verdicts import Owed, settle_messages
-from timeweave.model.custody import NOT_HELD, Number
+from timeweave.model.custody import NOT_HELD, Number, Stop
 from timeweave.model.membership import QUORUM, SILENCE_S, Departure, Member, Membership
 from timeweave.remote.release import name_release
 from timeweave.remote.rendezvous import (
@@ -110,15 +110,14 @@ class Record(msgspec.Struct, frozen=True):
     first_step: int = 0  # these four as in `Custody`
     starts: frozenset[int] = frozenset()
     is_opening: bool = False
-    stopped_at: dict[int, int] = {}  # by run
+    stops: dict[int, Stop] = {}  # by run
 
     def spares(self, joins: Iterable[Join], drained: Collection[str]) -> Spares:
         """Those of these that wait for any place."""
         latest = {(join.host, join.ranks): join for join in joins if join.spares}
         idle = list(filter(self.may_admit, latest.values()))
-        return Spares(
-            places_of(self.membership.members, self.vacant) if idle else (), idle, drained
-        )
+        places = places_of(self.membership.members, self.vacant, self.launch_size) if idle else ()
+        return Spares(places, idle, drained)
 
     def is_own(self, join: Join) -> bool:
         """Whether it has been in the present launch, or shows its id."""
@@ -151,15 +150,15 @@ class Record(msgspec.Struct, frozen=True):
     def as_told(self, joins: Sequence[Join], first_step: int) -> Record:
         """With what only the processes that begin a run can know."""
         told = [join.custody for join in joins if join.custody]
-        stops = self.stopped_at.copy()
-        if (step := max((each.stopped_at for each in told), default=-1)) >= 0:
-            stops.setdefault(self.run - 1, step)
+        stops = self.stops.copy()
+        if stop := max((each.stop for each in told if each.stop), default=None):
+            stops.setdefault(self.run - 1, stop)
         return msgspec.structs.replace(
             self,
             first_step=max([first_step, *(each.first_step for each in told)]),
             starts=self.starts.union(each.start for each in told if each.start >= 0),
             is_opening=any(each.is_opening for each in told),
-            stopped_at=dict(list(stops.items())[-REMEMBERED_STOPS:]),
+            stops=dict(list(stops.items())[-REMEMBERED_STOPS:]),
         )
 
     def in_next_run(self, came: Sequence[Join]) -> Record:
@@ -362,7 +361,7 @@ def _launch(
         run=0,
         first_step=0,
         starts=frozenset(),
-        stopped_at={},
+        stops={},
         first_generation=following.membership.generation,
         earlier={old: ended for old, ended in earlier if old not in ("", launch_id)},
     )
@@ -431,14 +430,21 @@ def _reform(
     blamed, suspects = Blame(old, members).judge(record.suspects)
     custodian = Custodian(record.floor, [*members, *outsiders, *spares.idle])
     far = (blamed - contacts.reached) | contacts.beyond
-    serving = [join for join in members if fits(join, join.ranks)] or list(members)
+    fit = [join for join in members if fits(join, join.ranks)] or list(members)
+    heirs = [as_heir(join) for join in fit if join.is_spare]
+    serving = [join for join in fit if not join.is_spare]
+    serving += heirs * (not serving)
     everybody = [*serving, *outsiders]  # whose calls fail until enough of them reach each other
+    # Arrays that a run has just been given are not yet reported, and would go with their host.
+    may_drain = not custodian.has_state or newest(members) != NOT_HELD
 
     def line_ups(left_out: Collection[str]) -> Iterator[list[Join]]:
         staying = [join for join in members if join.host not in left_out]
         near = [join for join in everybody if join.host not in left_out]
+        if len(ranks_of(heirs)) == record.launch_size > 0 and heirs[0].host not in left_out:
+            yield heirs
         unfit = (spares.hosts - contacts.reached).union(left_out)
-        for kept in spares.line_ups(near, unfit, custodian.is_holder):
+        for kept in spares.line_ups(near, unfit, custodian.is_holder, may_drain):
             are_enough = staying and _are_enough(old, staying, ranks_of([*kept, *staying]))
             yield kept if kept and are_enough else everybody
 
@@ -493,7 +499,11 @@ def _next(
     membership = Membership(first.job, first.group, generation, members, step, launch, silence_s)
     if record is None:
         return Record(membership, tickets, launch_size=first.launch_size)
-    stayed = ranks_of(join for join in arrivals if record.has_member(join))
+    guests = {each.host for each in record.membership.members if each.ranks[0] >= first.launch_size}
+    moved = {
+        j.ticket for j in arrivals if not record.has_member(j) or (j.spares and j.host in guests)
+    }
+    stayed = ranks_of(join for join in arrivals if join.ticket not in moved)
     counted, owed = settle_messages(record.owed, arrivals, stayed)
     present = ranks_of(arrivals)
     unheard, new = _unheard(record, arrivals), ranks_of(j for j in arrivals if j.generation < 0)
@@ -501,7 +511,11 @@ def _next(
     ends = {old: last for old, last in record.settled.items() if old >= oldest or old in asked}
     if settled:
         ends[generation - 1] = step
-    places = places_of(record.membership.members, record.vacant) if first.spares and settled else ()
+    places = (
+        places_of(record.membership.members, record.vacant, first.launch_size)
+        if first.spares and settled
+        else ()
+    )
     return Record(
         membership,
         tickets,
@@ -523,11 +537,11 @@ def _next(
         last_ended=record.last_ended,
         first_step=record.first_step,
         starts=record.starts,
-        stopped_at=record.stopped_at,
+        stops=record.stops,
         epoch=record.epoch,
         current_since=record.current_since,
         vacant=tuple(place for place in places if not present.issuperset(place)),
-        seated={j.ticket: j.ranks for j in arrivals if j.spares and not record.has_member(j)},
+        seated={j.ticket: j.ranks for j in arrivals if j.spares and j.ticket in moved},
     )
 
 

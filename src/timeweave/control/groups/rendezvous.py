@@ -391,15 +391,18 @@ class Rendezvous:
         record, _ = await self._archive.read(join.group)
         if not (record and record.is_own(join)):
             return Answer(noted=True)
-        resting = self._attendance.is_resting(record)
+        # Members that go on to `connect` wait there for their spares too.
+        plain = self._meetings.get(f"{join.group.rpartition(':')[0]}:0")
+        first = next(iter(plain.arrivals.values()), None) if plain else None
+        is_called = bool(first and first.join.launch_size == join.launch_size + join.spares)
         return Answer(
             noted=True,
             run=record.run,
             running=record.ended is None,
-            resting=resting,
+            resting=self._attendance.is_resting(record) and not is_called,
             restarted=self._attendance.have_restarted(record, join),
             is_opening=record.is_opening,
-            stopped_at=record.stopped_at,
+            stops=record.stops,
         )
 
     async def _end(self, join: Join) -> int | None:
