@@ -9,7 +9,6 @@ A group that must shrink grows nowhere, so two cannot displace each other for ev
 
 **Cost.** A new group that holds sums can cause one more solve for each group that it meets.
 
-**Still open.** The earlier groups keep their larger parts until those solves end, and for the step that is running. A group for which no schedule fits
-its part gets the whole. Only a limit in the agent, across groups, would close those, and that could make groups wait for each other in a circle.
+**Later.** New groups [now wait for those solves](groups-on-same-hosts-overfill-relay.md).
 
-**Test.** `test_groups_that_are_solved_alone_divide_every_buffer_that_they_use`. The one after it is expected to fail.
+**Test.** `test_groups_that_are_solved_alone_divide_every_buffer_that_they_use`.

@@ -166,6 +166,21 @@ def manned(tmp_path, monkeypatch):
         yield service
 
 
+def in_a_line(service, room=2 << 20):
+    line = tuple(Link(one, other, 100) for one, other in pairwise(service.hosts))
+    topology = cramped(replace(service.topology, links=line, switches=()), room)
+    service.call("PUT", "/v1/topology", topology.to_json())
+    return room
+
+
+def most_claimed(schedules):
+    claims = np.zeros(16)
+    for it in schedules:
+        holders = facts_of(it, verify(it), np.zeros(16)).relays
+        claims[holders] += it.workload.topology.relay_buffer[holders]
+    return claims.max()
+
+
 @pytest.mark.parametrize(
     "groups",
     [
@@ -177,21 +192,51 @@ def manned(tmp_path, monkeypatch):
 )
 def test_groups_that_are_solved_alone_divide_every_buffer_that_they_use(manned, groups):
     service = manned
-    room, names = 2 << 20, service.hosts
-    line = tuple(Link(one, other, 100) for one, other in pairwise(names))
-    topology = cramped(replace(service.topology, links=line, switches=()), room)
-    service.call("PUT", "/v1/topology", topology.to_json())
+    room, names = in_a_line(service), service.hosts
     for group in groups:
         start(service, PlanKey("reduce-scatter", 60 << 16), [[names[at] for at in group]])
-        claims = np.zeros(16)
-        for it in schedules(service):
-            holders = facts_of(it, verify(it), np.zeros(16)).relays
-            claims[holders] += it.workload.topology.relay_buffer[holders]
-        assert claims.max() <= room
-    assert claims.max() > room / 2
+        assert (most := most_claimed(schedules(service))) <= room
+    assert most > room / 2
 
 
-@pytest.mark.xfail(strict=True, reason="it takes its even part at once, and waits for no replan")
+@pytest.mark.parametrize(
+    "groups",
+    [[(0, 1, 2, 3)] * 5, [(0, 5)] * 3, [(0, 1, 2, 3), (0, 1, 2), (0, 5), (0, 1, 2)]],
+    ids=["on the same hosts", "through the same outsiders", "overlapping"],
+)
+def test_a_new_group_gets_its_schedule_only_once_the_others_have_made_room(manned, groups):
+    service, roots = manned, []
+    room, key = in_a_line(service), PlanKey("reduce-scatter", 60 << 16)
+    for group in groups:
+        roots.append(root := service.root("job", [service.hosts[at] for at in group], key))
+        root.in_use = ["its direct schedule"]
+        root.next_version()
+        given = [service.schedule(it.sync().assignments[0].version) for it in roots]
+        assert room / 4 < most_claimed(given) <= room
+
+
+def test_it_waits_too_while_another_still_runs_on_its_larger_part(manned):
+    in_a_line(manned)
+    key = PlanKey("reduce-scatter", 60 << 16)
+    first, late = (manned.root("job", manned.hosts[:4], key) for _ in range(2))
+    first.in_use, late.in_use = [first.next_version()], ["its direct schedule"]
+    first.sync(), late.sync()
+    first.next_version()
+    assert not late.sync().assignments[0].version
+    first.in_use = [first.version]
+    first.sync()
+    assert late.next_version() == first.version
+
+
+def test_groups_whose_sums_could_never_fill_a_buffer_keep_one_schedule(manned):
+    in_a_line(manned)
+    key = PlanKey("reduce-scatter", 1 << 10)
+    assert len({manned.root("job", manned.hosts[:4], key).next_version() for _ in range(4)}) == 1
+    manned.settle()
+    assert all(it.sync().assignments[0].version == it.version for it in manned.roots)
+
+
+@pytest.mark.xfail(strict=True, reason="only a group that has a direct schedule waits for room")
 def test_a_new_group_that_is_solved_alone_takes_only_what_the_others_have_left():
     rooms = Rooms()
     first, late = (Demand("reduce-scatter", ("shared", it), (1, 1), 2) for it in "ab")

@@ -30,7 +30,7 @@ from timeweave.control.planning.sharing import Division, Tenant, buffer_shares, 
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import ClusterState
 from timeweave.control.state.job import Answer, Company, Job
-from timeweave.control.state.records import Basis, Demand, Group, Pin, Plan, pack_by_link
+from timeweave.control.state.records import Basis, Demand, Facts, Group, Pin, Plan, pack_by_link
 from timeweave.control.waking import Signals
 from timeweave.remote.messages import GroupOrders, PlanKey
 
@@ -379,6 +379,9 @@ class Assignments:
         for need in [n for d, n in job.needs.items() if not n.groups and d not in job.submitted]:
             del job.needs[need.demand], self.needs[name, need.demand]
             _discard(self._needs_of, need.demand, need)
+            job.rooms.note_groups(need.demand, (), 0)
+            others = job.rooms.note_shrinking(need.demand, False)
+            self._due.update((job.needs[it], None) for it in others if it in job.needs)
             self._book_rooms(need, None)
             self._due.pop(need, None)
             self._to_review.pop(need, None)
@@ -408,6 +411,8 @@ class Assignments:
         if had and not (requested and need.plan):  # a request's choices are stored with its answer
             need.plan = catalog.plans[had]
         need.joint = self._is_joint(need)
+        if holds_sums(demand):
+            self._count_groups(need)
         now = self.conditions(need)
         need.observe(now, requested)
         plans = sorted(self._plans_of.get(demand, {}).values(), key=lambda plan: plan.published_at)
@@ -419,6 +424,7 @@ class Assignments:
         need.choose(now, plans, None if need.requested else job.pins.get(demand))
         taken = need.plan.facts.taken_rooms if need.plan else ()
         self._book_rooms(need, taken if holds_sums(demand) else None)
+        self._look_for_room(need, now.rooms is not None)
         self._queue.file(need)
         if (need.requested and need.answered) or (had and need.plan and need.plan.key != had):
             self._to_record[name] = None
@@ -431,6 +437,35 @@ class Assignments:
                 self._to_sum.add(name)
             for group in need.groups:
                 self._reissue(group)
+
+    def _count_groups(self, need: Need) -> None:
+        job, buffers = self.active[need.job], self._cluster.topology.relay_buffer
+        groups = {self.served[it].group.membership.group for it in need.groups}
+        least = int(buffers[buffers > 0].min(initial=buffers.max()))
+        others = job.rooms.note_groups(need.demand, groups, least)
+        self._due.update((job.needs[it], None) for it in others)
+
+    def _look_for_room(self, need: Need, is_divided: bool) -> None:
+        """Nobody waits for a plan that is pinned, or whose replan has failed."""
+        job, facts = self.active[need.job], need.plan.facts if need.plan else None
+        offer = self.rooms_for(need) if is_divided and facts and len(facts.buffers.at) else None
+        is_due = bool(need.groups) and need.priority is not None and not need.failures
+        is_shrinking = bool(is_due and facts and offer and offer.is_passed_by(facts))
+        if offer and not is_shrinking:
+            is_shrinking = any(map(offer.is_passed_by, self._still_running(need)))
+        others = job.rooms.note_shrinking(need.demand, is_shrinking)
+        self._due.update((job.needs[it], None) for it in others)
+        if need.lacks_room != (offer is not None and job.rooms.is_crowded(need.demand)):
+            need.lacks_room = not need.lacks_room
+            for group in need.groups:
+                self._reissue(group)
+
+    def _still_running(self, need: Need) -> Iterator[Facts]:
+        """Of its earlier plans that hold sums, and that some of its groups have yet to leave."""
+        in_use = {version for it in need.groups for version in self.served[it].group.in_use}
+        in_use.discard(need.plan.version if need.plan else "")
+        plans = self._plans_of.get(need.demand, {}).values()
+        return (it.facts for it in plans if it.version in in_use and len(it.facts.buffers.at))
 
     def _book_rooms(self, need: Need, taken: tuple[int, ...] | None) -> None:
         job, outside = self.active[need.job], {}

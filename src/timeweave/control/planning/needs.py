@@ -68,6 +68,7 @@ class Need:
     error: str = ""
     hopeless: bool = False  # not even a fallback could be had
     stalled: bool = False  # none could, for a fault of the disks or the workers, which may pass
+    lacks_room: bool = False  # for a further group, until others have been replanned
     told: tuple[str, str] = ("", "")  # the version and the error in its groups' orders
     _yardsticks: dict[str, Yardstick] = field(default_factory=dict)  # by plan
 

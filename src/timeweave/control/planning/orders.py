@@ -110,6 +110,9 @@ class Orders:
         for key in served.group.keys:
             need = served.needs.get(key)
             version = need.plan.version if need and need.plan else offered.get(key, "")
+            in_use = served.group.in_use  # with none, it has no direct schedule to wait on
+            if need and need.lacks_room and in_use and not (offered.get(key) or version in in_use):
+                version = ""
             error = need.error if need and need.hopeless and not version else ""
             assignments.append(Assignment(key, version, error))
         if name in self._groups.live:

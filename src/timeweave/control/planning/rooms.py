@@ -5,12 +5,16 @@ every moment, the largest *room* that each group has been given on a host must s
 the job has there. A group that comes late takes what is free, and grows as the others shrink.
 One that is solved alone takes its even part at once and never grows, since its solves are slow.
 It may also relay through hosts outside it, and takes the same part of each of those.
+So a new group is not told its schedule while one that it meets has yet to *shrink*.
+
+Groups on the very same hosts share their schedules, so that room counts once for each of them.
+Both rules apply only to a *tight* job, whose calls are large enough to fill a buffer together.
 """
 
 from __future__ import annotations
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from timeweave.control.state.records import Demand, Facts, Place, Plan
@@ -19,6 +23,7 @@ from timeweave.model.topology import Topology
 # Beyond this, no group takes over half of a buffer. Most hosts are in two groups that hold sums,
 # and the second then causes no replan.
 AMPLE_BYTES = 64 << 20
+MOST_SUMS = 4  # times a demand's bytes on a host: its calls may be larger, and its sums wider
 
 
 class Offer(NamedTuple):
@@ -45,10 +50,12 @@ class Offer(NamedTuple):
         """So every group ends with its even part, in whatever order they came."""
         if self.is_alone and not len(facts.buffers.at):
             return True
-        if not facts.rooms or facts.outside_parts < self.outside_groups:  # it had fewer rivals
-            return False
         could_grow = not self.is_alone and _exceeds(self.safe, facts.rooms)
-        return not (could_grow or _exceeds(facts.taken_rooms, self.even))
+        return not (could_grow or self.is_passed_by(facts))
+
+    def is_passed_by(self, facts: Facts) -> bool:
+        had_fewer_rivals = not facts.rooms or facts.outside_parts < self.outside_groups
+        return had_fewer_rivals or _exceeds(facts.taken_rooms, self.even)
 
 
 def _exceeds(rooms: Sequence[int], limits: Sequence[int]) -> bool:
@@ -80,10 +87,48 @@ class Rooms:
         self._on: dict[str, dict[Demand, int]] = defaultdict(dict)
         self._lent: dict[Demand, Mapping[str, int]] = {}
         self._places: Counter[Place] = Counter()
+        self._groups: dict[Place, dict[Demand, Collection[str]]] = defaultdict(dict)
+        self._copies: dict[Place, int] = {}  # the most groups that each has had, rounded up
+        self._most_bytes, self._is_tight = 0, False
+        self._shrinking: set[Demand] = set()
 
     def has_others(self, demand: Demand) -> bool:
         """Whether another of the job's groups may hold sums."""
-        return any(place != demand.place for place in self._places)
+        return self._count(demand.place) > 1 or any(it != demand.place for it in self._places)
+
+    def note_groups(self, demand: Demand, groups: Collection[str], least: int) -> list[Demand]:
+        """With the `least` buffer of any relay. Returns others as `give` does."""
+        own, place = self._groups[demand.place], demand.place
+        before = self._is_tight, self._count(place)
+        self._most_bytes += (len(groups) - len(own.pop(demand, ()))) * MOST_SUMS * demand.host_bytes
+        if groups:
+            own[demand] = groups
+            copies = 1 << (len(set().union(*own.values())) - 1).bit_length()
+            self._copies[place] = max(self._copies.get(place, 1), copies)
+            self._is_tight |= self._most_bytes > least
+        elif not own:
+            del self._groups[place]
+        if before == (self._is_tight, self._count(place)):
+            return []
+        met = self._met_by(demand) if before[0] else self._taken
+        return [other for other in met if other != demand]
+
+    def note_shrinking(self, demand: Demand, is_shrinking: bool) -> Collection[Demand]:
+        """Returns those for which `is_crowded` may have changed."""
+        if (is_shrinking and self._is_tight) == (demand in self._shrinking):
+            return ()
+        self._shrinking ^= {demand}
+        return self._met_by(demand)
+
+    def is_crowded(self, demand: Demand) -> bool:
+        return bool(self._shrinking) and not self._shrinking.isdisjoint(self._met_by(demand))
+
+    def _met_by(self, demand: Demand) -> dict[Demand, None]:
+        hosts = *demand.hosts, *self._lent.get(demand, ())
+        return dict.fromkeys(other for host in hosts for other in self._on[host])
+
+    def _count(self, *places: Place) -> int:
+        return sum(self._copies.get(it, 1) for it in places) if self._is_tight else len(places)
 
     def give(self, demand: Demand, taken: tuple[int, ...] | None) -> list[Demand]:
         """With None, it no longer counts. Returns the others whose offers may have changed."""
@@ -92,6 +137,8 @@ class Rooms:
         if taken is None:
             del self._taken[demand]
             self._places -= Counter([demand.place])
+            if demand.place not in self._places:
+                self._copies.pop(demand.place, None)
         else:
             self._places[demand.place] += demand not in self._taken
             self._taken[demand] = taken
@@ -120,7 +167,7 @@ class Rooms:
         if not is_alone:
             return Offer(even, free, safe)
         groups = {
-            host: len({demand.place, *(other.place for other in self._on[host])})
+            host: self._count(*{demand.place, *(other.place for other in self._on[host])})
             for host in self._on.keys() - set(demand.hosts)
         }
         met = max((groups[host] for host in self._lent.get(demand, ())), default=1)
@@ -134,8 +181,10 @@ class Rooms:
             for other, room in self._on[host].items():
                 groups[other.place] = max(room, groups.get(other.place, 0))
             rooms, own = groups.values(), groups[demand.place]
-            even, spare = whole // len(groups), max(whole - sum(rooms), 0)
+            taken = sum(room * self._count(place) for place, room in groups.items())
+            even, spare = whole // self._count(*groups), max(whole - taken, 0)
             safe = min(even, max(whole // 2, AMPLE_BYTES))
             if own < even < max(rooms) and not is_alone:
-                safe = min(safe, own + spare // sum(room < even for room in rooms))
-            yield even, own + spare, safe
+                short = self._count(*(place for place, room in groups.items() if room < even))
+                safe = min(safe, own + spare // short)
+            yield even, own + spare // self._count(demand.place), safe
