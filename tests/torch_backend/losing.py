@@ -1,19 +1,25 @@
 """Programs with no `Job` whose calls fail, with a rank on each host. The argument names one."""
 
+import contextlib
 import os
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+from functools import partial
 from pathlib import Path
 
 import pytest
 import torch
 import torch.distributed as dist
+from torch.distributed import _functional_collectives as functional
 from torch.distributed.device_mesh import init_device_mesh
 
 from timeweave import CollectiveError
 from timeweave.client.torch import alarms, deadlock
 
 RANK, FOLDER = int(os.environ["RANK"]), Path(sys.argv[2])
+MINUTE = timedelta(minutes=1)
 alarms.GRACE_S = deadlock.STUCK_S = 2.0
 
 
@@ -69,6 +75,79 @@ def survivors_keep_their_groups():
             dist.barrier(groups[RANK - 1])
         time.sleep(6 * (RANK == 2))
         dist.barrier(survivors)
+    meet("done", range(3))
+
+
+def hears_of(lost, wait):
+    with pytest.raises(CollectiveError) as caught:
+        wait()
+    error = caught.value
+    assert (error.kind, error.ranks, error.hosts) == ("left", (lost,), ("abcd"[lost],)), error
+
+
+def chain(*others):
+    """Rank 1 meets the loss of rank 3, and rank 0 does not. Returns the groups of the `others`."""
+    broken, *groups = [dist.new_group(ranks, timeout=MINUTE) for ranks in ([1, 3], *others)]
+    lose(3)
+    if RANK == 1:
+        hears_of(3, lambda: dist.barrier(broken))
+    meet("met", range(3))
+    return groups
+
+
+def every_way_of_waiting_ends():
+    """A call of rank 0 has failed too, unseen by its main thread, as in DDP's backward pass."""
+    groups, one = chain(*5 * [[0, 1]]), lambda: torch.ones(1)
+    if RANK == 0:
+        with contextlib.suppress(CollectiveError), ThreadPoolExecutor() as aside:
+            aside.submit(lambda: dist.barrier(async_op=True).get_future()).result()
+        for wait in [
+            dist.barrier(groups[0], async_op=True).get_future().wait,
+            dist.irecv(one(), 1, groups[1]).get_future().wait,
+            dist.irecv(one(), None, groups[2]).get_future().wait,
+            dist.isend(one(), 1, groups[3]).wait,
+            functional.all_reduce(one(), "sum", groups[4]).wait,
+            dist.barrier(dist.new_group([0, 1], timeout=MINUTE), async_op=True).wait,
+        ]:
+            hears_of(3, wait)
+    meet("done", range(3))
+
+
+def a_second_loss_is_heard_too():
+    """All have raised for the first. This time the waiting rank's host is not the root."""
+    second, near = chain([0, 2], [0, 1])
+    if RANK != 1:
+        hears_of(3, dist.barrier)
+    if RANK < 2:
+        dist.barrier(near)
+    meet("again", range(3))
+    if RANK == 2:
+        os._exit(0)
+    hears_of(2, lambda: dist.barrier(near if RANK else second))
+    meet("done", range(2))
+
+
+def a_call_withdraws_the_alarm():
+    """And a receive for which nobody waits breaks nothing."""
+    used, idle = chain([0, 1], [0, 1])
+    if RANK < 2:
+        posted = RANK or dist.irecv(torch.ones(1), 1, idle)
+        time.sleep(4)
+        dist.barrier(used)
+        time.sleep(4 * RANK)
+        dist.barrier(used)
+        dist.send(torch.ones(1), 0, idle) if RANK else meet("sent", [1])
+        meet("sent", [1]) if RANK else posted.wait()
+    meet("done", range(3))
+
+
+def ending_a_group_passes_on_the_loss():
+    groups = destroyed, aborted = chain([0, 1], [0, 1])
+    if RANK == 1:
+        dist.destroy_process_group(destroyed)
+        aborted.abort()
+    for group in groups if RANK == 0 else ():
+        hears_of(3, partial(dist.barrier, group))
     meet("done", range(3))
 
 

@@ -24,7 +24,16 @@ def output(bed, folder, program):
 
 
 @pytest.mark.parametrize(
-    "program", ["ddp_shrinks_by_two", "a_distant_rank_hears", "survivors_keep_their_groups"]
+    "program",
+    [
+        "ddp_shrinks_by_two",
+        "a_distant_rank_hears",
+        "survivors_keep_their_groups",
+        "every_way_of_waiting_ends",
+        "a_second_loss_is_heard_too",
+        "a_call_withdraws_the_alarm",
+        "ending_a_group_passes_on_the_loss",
+    ],
 )
 def test_after_a_loss(bed, tmp_path, program):
     output(bed, tmp_path, program)

@@ -95,6 +95,9 @@ class Connection:
         self._loop.add_reader(sock.fileno(), self._read)
         self._stranger_timer = self._loop.call_later(GREETING_WAIT_S, self._close, "said nothing")
 
+    def alarmed(self, cause: Cause, age_s: float) -> None:
+        self._send(ipc.Alarm(cause, age_s))
+
     def all_called(self, step: int) -> None:
         self._send(ipc.AllCalled(step))
 
@@ -379,6 +382,12 @@ class Connection:
                 self._node.end_messages(message.family, message.ranks, verdict)
                 if message.departure is Departure.FINISHED:
                     self._door.reporter.note_finished(message.family, message.ranks)
+            case ipc.GiveAlarm():
+                for scope in message.scopes:
+                    if refusal := foreign(self._owner, scope):
+                        raise InputError(refusal)
+                cause = self._passed_on(message.cause)
+                self._node.alarms.give(message.scopes, message.rank, cause, message.age_s)
             case _:
                 raise InputError(f"{type(message).__name__} came out of turn")
 

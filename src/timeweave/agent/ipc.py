@@ -155,6 +155,22 @@ class EndMessages(msgspec.Struct, tag=True):
     cause: Cause | None = None
 
 
+class GiveAlarm(msgspec.Struct, tag=True):
+    """Tell whoever waits for this rank that it has met a loss. It lapses unless it is repeated."""
+
+    scopes: tuple[str, ...]  # groups, families of routes, or all of a launch's as its name and "/"
+    rank: int  # its id
+    cause: Cause
+    age_s: float  # of the loss
+
+
+class Alarm(msgspec.Struct, tag=True):
+    """From a rank for which the open call waits."""
+
+    cause: Cause
+    age_s: float
+
+
 class AllCalled(msgspec.Struct, tag=True):
     """No rank is late for this step. Sent only for one that is taking a while."""
 
@@ -215,6 +231,7 @@ ToAgent = (
     | Call
     | Abort
     | EndMessages
+    | GiveAlarm
     | GetReady
 )
-ToClient = Welcome | Ready | AllCalled | Held | Decided | Committed | Failed | Beat
+ToClient = Welcome | Ready | Alarm | AllCalled | Held | Decided | Committed | Failed | Beat

@@ -128,6 +128,7 @@ class Channel:
         self.departure = Departure.NONE
         self.fault_s = math.inf  # from FAILING on: when the trouble that led to it began
         self.failed_calls = 0
+        self.alarms: dict[Cause, tuple[float, float]] = {}  # when last heard, and when it happened
         self.has_step_to_commit = False  # under `run`, which its failure then ends in subgroups too
         self.on_failure: Callable[[], object] | None = None  # it must not block
         self.on_resumed: Callable[[], object] | None = None  # nor must this
@@ -475,6 +476,8 @@ class Channel:
             self._bell.ring()
         elif type(message) is ipc.AllCalled:
             self._all_called = message.step
+        elif type(message) is ipc.Alarm:
+            self.alarms[message.cause] = (now_s := time.monotonic()), now_s - message.age_s
         elif type(message) is ipc.Beat:
             self.agent.last_words = message.last_words or self.agent.last_words
             deadline.cleaning_s = sum(call.cleaning_s for call in self.ledger.open.copy())

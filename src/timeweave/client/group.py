@@ -713,9 +713,12 @@ class Group:
 
     def abort(self, reason: str = "no reason given") -> None:
         """Break the group now, from any thread. Every rank's calls fail, naming this rank."""
+        self._abort(reason, None)
+
+    def _abort(self, reason: str, cause: Cause | None) -> None:
         self._gave_up = self._family.has_aborted = True
-        self._channel.abort(f"aborted: {reason}")
-        self._pairs.abort(reason)
+        self._channel.abort(f"aborted: {reason}", cause=cause)
+        self._pairs.abort(reason, cause)
 
     def close(self) -> None:
         """Wait for calls in flight, then leave this group and its subgroups."""

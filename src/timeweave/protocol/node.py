@@ -18,6 +18,7 @@ from timeweave.model.membership import Departure, Membership
 from timeweave.protocol import datagrams
 from timeweave.protocol.advice import Message as SteerMessage
 from timeweave.protocol.agree import limits
+from timeweave.protocol.agree.alarms import Alarm, Alarms
 from timeweave.protocol.agree.clocks import Clocks
 from timeweave.protocol.agree.context import Services
 from timeweave.protocol.agree.group import Group
@@ -46,7 +47,7 @@ from timeweave.protocol.slices import Slice
 from timeweave.protocol.world import Client, World
 from timeweave.remote.messages import GroupOrders
 
-Message = GroupMessage | PeerMessage | Summons | Founding | Gone | SteerMessage
+Message = GroupMessage | PeerMessage | Summons | Founding | Alarm | Gone | SteerMessage
 decode = msgspec.msgpack.Decoder(Message | Piece).decode
 _FOR_GROUPS = frozenset(get_args(GroupMessage))  # a large group's root asks this 600 times a step
 EARLY_GROUPS = 64  # whose members have spoken before this host, their root, has made them
@@ -72,6 +73,7 @@ class Node:
         self._early = TTLCache(EARLY_GROUPS, timing.PING_WAIT_S, world.now)
         self._retiring, self._assembly = "", Assembly()
         self._unmade = Unmade(world.now)
+        self.alarms = Alarms(site, self.groups)
         self._relayed: TTLCache[Way, None] = TTLCache(RELAYED_WAYS, timing.WARN_S, world.now)
         self._refusals = Refusals(site, clock, self._host_stopped)
 
@@ -232,6 +234,8 @@ class Node:
                 self.site.post(message.way_back or None, self._answer_summons(message))
             elif isinstance(message, Founding):
                 self._found(message.membership)
+            elif isinstance(message, Alarm):
+                self.alarms.on_alarm(message)
             elif isinstance(message, Gone):
                 self._on_gone(message)
             else:
@@ -269,6 +273,8 @@ class Node:
             absence.fault = verdict
         elif not summons.position and summons.group not in self._founding:
             self._founding[summons.group], absence.wants_membership = None, True
+        if not (absence.fault or absence.called):
+            self.alarms.on_summons(summons, absence.absent_ids or summons.ranks)
         return absence
 
     def _why_unmade(self, summons: Summons) -> Verdict | None:

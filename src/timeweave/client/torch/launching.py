@@ -50,7 +50,7 @@ def shrink(old: Runner, kept: list[int], global_ranks: list[int]) -> Runner:
         try:
             meeting.group.barrier()
         except CollectiveError as failure:
-            error = meeting.explain(failure)
+            error = meeting.shown(meeting.explain(failure))
             with suppress(CollectiveError):  # only an agent was lost, and it is back
                 return relaunch(old, shared, rank, global_ranks, timedelta(seconds=LAST_TRY_S))
             left_out = set(old.global_ranks).difference(meeting.global_ranks)

@@ -20,7 +20,6 @@ import time
 from collections import deque
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import partial
-from typing import TYPE_CHECKING
 
 import numpy as np
 from torch import Tensor
@@ -33,9 +32,6 @@ from timeweave.client.torch.unfinished import Unfinished
 from timeweave.client.torch.usher import Usher, Wake
 from timeweave.client.torch.work import Obstacles, Work
 from timeweave.errors import InputError
-
-if TYPE_CHECKING:
-    from timeweave.client.torch.runner import Runner
 
 MAX_OPEN_PARTS = 48  # with those of one more call, fewer than a group takes before it blocks
 MAX_FAILED_CALLS = 1024
@@ -69,9 +65,9 @@ def admit(work: Work) -> Obstacles:
     return obstacles
 
 
-def open_calls() -> dict[int, Runner]:
-    """The group of each, by a number that no other call gets."""
-    return {n: work.runner for work, n in _unfinished.numbers.copy().items() if not work.has_ended}
+def open_calls() -> dict[int, Work]:
+    """Each by a number that no other call gets."""
+    return {n: work for work, n in _unfinished.numbers.copy().items() if not work.has_ended}
 
 
 def wait_until_written(tensor: Tensor) -> None:

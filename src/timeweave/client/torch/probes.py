@@ -29,12 +29,12 @@ class Lookouts:
         self._posted: dict[tuple[int, ...], _Lookout] = {}
 
     @contextlib.contextmanager
-    def on(self, places: Sequence[int]) -> Iterator[Callable[[], str | None]]:
+    def on(self, places: Sequence[int]) -> Iterator[Callable[[], CollectiveError | None]]:
         """Gives a function that says which of these ranks is lost, if it is called now and then."""
         key, due_s = tuple(sorted(set(places))), time.monotonic() + PATIENCE_S
         lookout: _Lookout | None = None
 
-        def lost() -> str | None:
+        def lost() -> CollectiveError | None:
             nonlocal lookout
             if not lookout and len(key) > 1 and time.monotonic() > due_s:
                 with self._lock:
@@ -62,7 +62,7 @@ class _Lookout:
     def __init__(self, group: Group, places: Sequence[int]) -> None:
         self._group, self._places = group, places
         self.users = 0
-        self.failure: str | None = None
+        self.failure: CollectiveError | None = None
         self._bell, self._closed = Bell(), False
         threading.Thread(target=self._watch, name="timeweave-lookout", daemon=True).start()
 
@@ -81,7 +81,8 @@ class _Lookout:
                 barrier.add_done_callback(lambda _: self._bell.ring())
                 self._bell.until(lambda: self._closed or barrier.done())
                 if barrier.error:
-                    self.failure = renumber(str(barrier.error), self._places)
+                    text = renumber(str(barrier.error), self._places)
+                    self.failure = CollectiveError(text).with_fields(own._pairs.cause)
                 own.abort("its call is no longer queued")
 
 

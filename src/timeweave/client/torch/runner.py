@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import os
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from copy import copy
 from datetime import timedelta
@@ -16,8 +17,8 @@ import torch
 from timeweave.client.arguments import RefusedCall
 from timeweave.client.group import Group
 from timeweave.client.route import without_reform
-from timeweave.client.torch import dispatcher, entering, registry, terms
-from timeweave.client.torch.alarms import Alarms, cause_in
+from timeweave.client.torch import dispatcher, entering, registry, terms, through_cpp
+from timeweave.client.torch.alarms import Alarms
 from timeweave.client.torch.collectives import Collectives, Part, subgroup_apart
 from timeweave.client.torch.entering import enters
 from timeweave.client.torch.local.neighbours import Neighbours
@@ -27,7 +28,7 @@ from timeweave.client.torch.probes import Lookouts, SendProbe
 from timeweave.client.torch.recorder import Log
 from timeweave.client.torch.tensors import view
 from timeweave.client.torch.timeouts import Timeouts
-from timeweave.client.torch.work import Work
+from timeweave.client.torch.work import Work, loss_of
 from timeweave.errors import CollectiveError, InputError
 from timeweave.model.cause import Cause
 from timeweave.remote.rendezvous import name_ranks, renumber
@@ -40,6 +41,7 @@ VERSIONED = frozenset({"all_gather", "gather", "reduce_scatter"})
 REDUCTIONS = frozenset({"all_reduce", "reduce", "reduce_scatter"})  # sparse ones are always ordered
 
 T = TypeVar("T")
+E = TypeVar("E", bound=Exception)
 Start = Callable[[Collectives, Tensors, Tensors], Iterable[Part]]  # given outputs and inputs
 
 
@@ -50,7 +52,9 @@ class Runner:
         """`ranks` has PyTorch's number for each of the group's; it indexes `global_ranks`."""
         self.global_ranks, self.pid = global_ranks, os.getpid()
         self.kin = {self: ""}  # the open process groups of its launch, each with its name
-        self.alarms = Alarms(self.kin)
+        self.alarms = Alarms(self.kin, group)
+        # The global rank of each of its launch's ids, for a loss that is passed on.
+        self._launch = {it: global_ranks[n] for it, n in zip(group.members, ranks, strict=True)}
         self.blocked: tuple[int, float] | None = None  # in which collective, and since when
         self.log = Log(global_ranks)
         in_order = global_ranks == sorted(global_ranks)
@@ -109,7 +113,7 @@ class Runner:
         names = [self._names[place] for place in places]
         runner = Runner(group, [numbers[member] for member in group.members], names, timeout)
         runner.kin, self.kin[runner] = self.kin, name
-        runner.alarms = self.alarms
+        runner.alarms, runner._launch = self.alarms, self._launch
         if not group._family.is_under_run:  # a `Job` aborts all of its groups
             self.alarms.start()
         return runner
@@ -117,7 +121,7 @@ class Runner:
     def check(self) -> None:
         """Raises CollectiveError if the group is broken."""
         if reason := self.group.failure:
-            raise self.explain(CollectiveError(reason))
+            raise self.shown(self.explain(CollectiveError(reason)))
 
     @enters
     def collective(
@@ -258,10 +262,11 @@ class Runner:
     def abort(self) -> None:
         self.excuse()
         reason = "PyTorch aborted the process group"
+        abort = partial(self.group._abort, reason, self.alarms.loss_in(self))
         if entering.is_inside_any() or entering.is_backends():
-            entering.aside(lambda: self.group.abort(reason))
+            entering.aside(abort)
         else:
-            self.group.abort(reason)
+            abort()
 
     def shutdown(self) -> None:
         """It lets open collectives end, unless a signal's handler is keeping one from going on."""
@@ -285,14 +290,14 @@ class Runner:
         self.order.excuse(any_thread)
         self.group._hazards.forget(self.group._channel)
 
-    def break_for(self, reason: str) -> NoReturn:
+    def break_for(self, reason: str, loss: Cause | None = None) -> NoReturn:
         """A call that others may be waiting in will never start."""
         if not self.group.failure:
-            self.group.abort(reason)
+            self.group._abort(reason, loss)
         raise CollectiveError(reason)
 
     def break_after(self, error: Exception) -> NoReturn:
-        self.break_for(self.group.failure or f"{EARLIER_CALL} failed: {error}")
+        self.break_for(self.group.failure or f"{EARLIER_CALL} failed: {error}", self._loss(error))
 
     def break_behind(self, other: Runner, timeout_s: float) -> NoReturn:
         among = name_ranks(other._names)
@@ -316,12 +321,29 @@ class Runner:
         if text.startswith("late"):
             text += f"; the process group's timeout is {self.timeout.total_seconds():g} s"
         explained = type(error)(text).with_fields(group._pairs.cause)
-        names = dict(zip(group.members, self._names, strict=True))
+        names = self._launch | dict(zip(group.members, self._names, strict=True))
         explained.ranks = tuple(sorted(names[rank] for rank in explained.ranks if rank in names))
-        if loss := cause_in(text):
-            explained = type(error)(text).with_fields(loss)
-        self.alarms.note(self, explained)
+        if loss := self._loss(explained):
+            self.alarms.meet(loss, text)
         return explained
+
+    def shown(self, error: E) -> E:
+        """This thread is about to raise what `explain` has made."""
+        through_cpp.note(error, on_seen := self.on_seen(error))
+        on_seen()
+        return error
+
+    def on_seen(self, error: Exception) -> Callable[[], None]:
+        """To call when a thread gets that error. It keeps no group alive."""
+        loss, text, see = self._loss(error), str(error), weakref.WeakMethod(self.alarms.see)
+        return lambda: alive(loss, text) if loss and (alive := see()) else None
+
+    def _loss(self, explained: Exception) -> Cause | None:
+        """With the launch's ids in place of global ranks."""
+        if not (loss := loss_of(explained)):
+            return None
+        ids = sorted(it for it, rank in self._launch.items() if rank in loss.ranks)
+        return Cause(loss.kind, tuple(ids), loss.hosts)
 
     def _send(self, work: Work, place: int, tag: int) -> None:
         operands, group = work.operands, self.group

@@ -5,6 +5,7 @@ A future turns it into a bare RuntimeError that quotes it, and so DDP's backward
 
 from __future__ import annotations
 
+import contextlib
 from collections import deque
 from collections.abc import Callable
 from copy import copy
@@ -15,13 +16,16 @@ import torch
 
 from timeweave.errors import CollectiveError
 
-_passed: deque[CollectiveError] = deque(maxlen=64)  # the latest first
+_passed: deque[tuple[CollectiveError, Callable[[], None]]] = deque(maxlen=64)  # the latest first
 
 
-def note(error: Exception) -> None:
-    """It is about to be given to a future."""
+def note(error: Exception, on_seen: Callable[[], None]) -> None:
+    """It is about to be given to a future, or raised in what may be a backward pass."""
     if isinstance(error, CollectiveError):
-        _passed.appendleft(copy(error))  # without the frames, which hold tensors
+        with contextlib.suppress(IndexError):  # one that is polled must not push the others out
+            if repr(_passed[0][0]) == repr(error):
+                _passed.popleft()
+        _passed.appendleft((copy(error), on_seen))  # without the frames, which hold tensors
 
 
 @cache
@@ -37,8 +41,12 @@ def _unquoting(stock: Callable[..., Any]) -> Callable[..., Any]:
         try:
             return stock(*given, **named)
         except RuntimeError as error:
-            for each in _passed.copy() if type(error) is RuntimeError else ():
-                if f"{type(each).__name__}: {each}" in str(error):
+            for each, on_seen in _passed.copy():
+                if type(error) is type(each) and str(error) == str(each):
+                    on_seen()
+                    break
+                if type(error) is RuntimeError and f"{type(each).__name__}: {each}" in str(error):
+                    on_seen()
                     raise copy(each) from None
             raise
 

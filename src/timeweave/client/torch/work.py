@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from datetime import timedelta
 from functools import partial
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, cast
 
 import torch
 import torch.distributed as dist
@@ -26,6 +26,7 @@ from timeweave.client.torch.operands import Footprint, Operands
 from timeweave.client.torch.recorder import Entry
 from timeweave.client.torch.usher import POLL_S, Wake
 from timeweave.errors import CollectiveError, OutcomeUnknown
+from timeweave.model.cause import Cause, Kind
 from timeweave.signals import raise_if_handlers
 
 if TYPE_CHECKING:
@@ -46,7 +47,7 @@ class Work(dist.Work):  # type: ignore[misc]
     parts: Sequence[Part] = ()
     timeout: timedelta | None = None  # the call's own, in place of the process group's
     entry: Entry | None = None
-    is_ending = has_ended = excused = _holds_result = False
+    is_ending = has_ended = excused = is_polled = _holds_result = False
     error: Exception | None = None
     # Only a message has this. It says why it can no longer succeed, which the group's failure
     # need not: one rank's exit leaves the others their messages.
@@ -112,7 +113,7 @@ class Work(dist.Work):  # type: ignore[misc]
 
         def complete() -> None:
             if self.error:
-                through_cpp.note(self.error)
+                through_cpp.note(self.error, self.runner.on_seen(self.error))
                 inner.set_exception(self.error)
             else:
                 inner.set_result(list(self.results))
@@ -134,6 +135,7 @@ class Work(dist.Work):  # type: ignore[misc]
 
     def poll(self) -> bool:
         """Whether it has ended."""
+        self.is_polled = True
         if not self.has_ended and self.parts and self.parts[-1].pending.done():
             self.settle()
         return self.has_ended
@@ -195,7 +197,7 @@ class Work(dist.Work):  # type: ignore[misc]
                     self._cause = work.runner
                     runner.break_after(work.error)
             if reason := (self.doom() if self.doom else runner.group.failure) or lost():
-                runner.break_for(str(reason))
+                runner.break_for(str(reason), loss_of(reason))
 
         timeout_s = (self.timeout or runner.timeout).total_seconds()
         with runner.lookouts.on(range(runner.group.size) if places is None else places) as lost:
@@ -305,6 +307,8 @@ class Work(dist.Work):  # type: ignore[misc]
 
     def tell(self) -> None:
         """This thread is about to see the error."""
+        if self.error:
+            self.runner.shown(self.error)
         self.runner.excuse()
         if self._cause:
             self._cause.excuse()
@@ -332,6 +336,13 @@ class Work(dist.Work):  # type: ignore[misc]
         except BaseException as interruption:
             self.runner.group.abort(f"interrupted by {type(interruption).__name__}")
             raise
+
+
+def loss_of(error: object) -> Cause | None:
+    """Its fields, if they tell of a lost rank."""
+    if isinstance(error, CollectiveError) and error.kind in ("dead", "silent", "left"):
+        return Cause(cast(Kind, error.kind), error.ranks, error.hosts)
+    return None
 
 
 def _on_own_thread(complete: Callable[[], None]) -> None:
