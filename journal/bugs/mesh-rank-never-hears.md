@@ -8,6 +8,6 @@ A tester, which was a model that had written none of the code, found it. It wait
 
 **Not built.** Aborting all groups at the first error would break survivors that go on in the whole ones. The idle world group cannot carry the news, since it also ends when a rank has simply finished.
 
-**Cost.** A thread for each launch with several groups, and one idle subgroup for each group in which a call has waited for 2 s.
+**Cost.** A thread for each launch with several groups, and one idle subgroup for each group in which a call has waited for 2 s. Those subgroups [have since gone](ddp-in-mesh-never-raises.md).
 
 **Test.** `test_after_a_loss[a_distant_rank_hears]` in `tests/torch_backend/test_losing.py`.
