@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace as changed
 
 from benchmarks.service import link_bytes
+from tests.control.conftest import ScriptedService
 from timeweave.control.planning import reach
 from timeweave.control.planning.fitting import demand_for
 from timeweave.control.state import cluster
@@ -237,3 +238,18 @@ def test_a_job_that_cannot_be_planned_alone_is_still_refused(service, monkeypatc
     service.submit("neighbour", size=SIZE, hosts=["h4", "h5"])
     with pytest.raises(Refused, match="unreachable"):
         service.submit("job", size=SIZE, hosts=HOSTS, no_relay=["h1", "h4"])
+
+
+@pytest.mark.parametrize(("name", "count"), [("eval", 4), ("train", 6)])
+def test_a_launch_stays_in_the_job_that_it_joined_whatever_is_submitted(tmp_path, name, count):
+    service = ScriptedService(tmp_path)
+    root = service.root("default", service.hosts[:4], PlanKey("all-to-all", SIZE))
+    with service.running():
+        service.submit("train", size=SIZE, hosts=tuple(service.hosts[:4]))
+        assert root.sync().job == "train"
+        service.submit(name, size=6 * SIZE, hosts=tuple(service.hosts[:count]))
+        assert root.sync().job == "train"
+    with service.running():
+        assert root.sync().job == "train"
+        service.call("DELETE", "/v1/jobs/train")
+        assert root.sync().job == ("eval" if name == "eval" else "default")

@@ -12,7 +12,7 @@ from timeweave.control.planning import batches, loop
 from timeweave.control.state.demands import request_for
 from timeweave.errors import InputError
 from timeweave.model.experts import Experts
-from timeweave.model.topology import Host, Link
+from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload_file import load_calls
 from timeweave.protocol.cutter import SliceCutter
 from timeweave.protocol.slices import Slice
@@ -229,3 +229,23 @@ def test_a_submitted_job_keeps_all_its_versions_through_a_restart(tmp_path):
         again = service.settle()["job"]
         assert {it.version for it in again.plans} == {it.version for it in job.plans}
         assert service.status().versions == 8
+
+
+def test_two_jobs_with_other_rooms_for_one_schedule_do_not_replan_it_in_turns(service):
+    """The schedule of `ef` holds no sums, and its hosts are in more groups of one job each."""
+
+    def apply(gbps):
+        links = [Link(host, leaf, 100) for host, leaf in zip("abcdef", "AABBCC", strict=True)]
+        links += (
+            Link(leaf, top, gbps if leaf + top == "AX" else 25) for leaf in "ABC" for top in "XYZ"
+        )
+        hosts, switches = tuple(map(Host, "abcdef")), tuple(map(Switch, "ABCXYZ"))
+        service.call("PUT", "/v1/topology", Topology(hosts, tuple(links), switches).to_json())
+
+    apply(25)
+    jobs = {"one": "ef cdef df adef bcef abef", "two": "ef abde abcdef acdef bdef acde cf ab"}
+    for name, places in jobs.items():
+        groups = (GroupRequest("reduce-scatter", tuple(it), size=60 << 16) for it in places.split())
+        service.submit(name, size=0, groups=tuple(groups))
+    apply(50)
+    assert all(plan.current for job in service.settle().values() for plan in job.plans)

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
 from cachetools import LRUCache
+from msgspec.structs import replace
 
 from timeweave.control.groups.generations import GRACE_S
 from timeweave.control.state.catalog import Catalog
@@ -44,8 +45,11 @@ class Groups:
         self._serials = {_reporter(n, g.membership): g.serial for n, g in catalog.groups.items()}
         self._hosts: LRUCache[tuple[str, str], set[str]] = LRUCache(MAX_GROUPS)  # by job and group
         self._shapes: LRUCache[str, tuple[str, ...]] = LRUCache(MAX_GROUPS)  # as `Group.launch`
+        self._joined: LRUCache[tuple[str, str], str] = LRUCache(MAX_GROUPS)  # as `Group.joined`
         for group in sorted(catalog.groups.values(), key=lambda group: len(group.launch)):
             self._shapes[launch_name(group.membership.group)] = group.launch
+            if group.joined:
+                self._joined[_launch_key(group.membership)] = group.joined
         self._held: dict[str, tuple[float, frozenset[str]]] = {}  # each host's launches, and when
         self.live = dict(catalog.groups)
         self.changed = dict.fromkeys(self.live)  # the names whose entry in `live` has changed
@@ -55,6 +59,7 @@ class Groups:
         name, table = report.name, self._catalog.groups
         keys, in_use = tuple(dict.fromkeys(report.keys)), tuple(sorted(report.in_use))
         group = Group(report.membership, keys, in_use, report.serial, self._launch_of(report))
+        group = replace(group, joined=self._joined_by(group))
         if table.get(name) != group:
             self._check(group)
         self.require_latest(report)
@@ -170,11 +175,25 @@ class Groups:
 
     def job_of(self, group: Group) -> str:
         """A launch that names no job belongs to a submitted one on the very same ranks, if any."""
-        job, jobs = group.membership.job, self._catalog.jobs
-        for shape in self.shapes_of(group) if job == DEFAULT_JOB else ():
+        if (job := group.membership.job) != DEFAULT_JOB:
+            return job
+        return self._joined_by(group) or self._job_on(self.shapes_of(group)) or job
+
+    def _joined_by(self, group: Group) -> str:
+        """Such a launch stays in the job that it has joined, until that is removed."""
+        if group.membership.job != DEFAULT_JOB:
+            return ""
+        key = _launch_key(group.membership)
+        if self._joined.get(key) not in self._catalog.jobs:
+            self._joined[key] = self._job_on(self._shapes.get(key[0], group.launch))
+        return self._joined[key]
+
+    def _job_on(self, shapes: Iterable[str]) -> str:
+        jobs = self._catalog.jobs
+        for shape in shapes:
             if names := [n for n in jobs if self._has_shape(n, shape)]:
-                return job if job in names else max(names, key=lambda n: jobs[n].submitted_at)
-        return job
+                return max(names, key=lambda n: (n == DEFAULT_JOB, jobs[n].submitted_at))
+        return ""
 
     def demands_of(self, job: str) -> list[Demand]:
         """What a submitted job has a version for, then what it has asked for since."""
@@ -247,6 +266,10 @@ class Groups:
         self.changed[name] = None
         for table in (self._catalog.groups, self._seen_s, self.live, self.offered):
             table.pop(name, None)
+
+
+def _launch_key(membership: Membership) -> tuple[str, str]:
+    return launch_name(membership.group), membership.launch
 
 
 def _reporter(name: str, membership: Membership) -> tuple[str, int]:

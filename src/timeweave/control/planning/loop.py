@@ -24,7 +24,7 @@ from timeweave.control.planning.together import Batch, file_of
 from timeweave.control.state.catalog import Catalog, NotStored
 from timeweave.control.state.cluster import ClusterState
 from timeweave.control.state.job import Request
-from timeweave.control.state.records import Basis, Demand, Plan
+from timeweave.control.state.records import Basis, Demand, Facts, Plan
 from timeweave.control.storage.files import Lost
 from timeweave.control.workers import tasks
 from timeweave.control.workers.pool import NoWorker, Pool
@@ -307,6 +307,7 @@ class Planning:
             known = self._catalog.plans.get(plan.key)
             self._catalog.plans[plan.key] = replace(
                 plan,
+                facts=_for_all_rooms(facts, known),
                 rough=rough and not facts.fallback and (not known or known.rough),
                 acknowledged=bool(known and known.acknowledged),
             )
@@ -352,3 +353,10 @@ class Planning:
             is_kept = any(it.covers(request) for it in kept.requests)
             if its_job == name and latest.covers(request) and not (is_kept or rejection.done()):
                 rejection.set_result(error)
+
+
+def _for_all_rooms(facts: Facts, known: Plan | None) -> Facts:
+    """Jobs with other rooms can get one version that takes none, and it must suit them all."""
+    if not (known and known.facts.rooms and facts.rooms) or facts.taken_rooms:
+        return facts
+    return replace(facts, rooms=tuple(map(max, facts.rooms, known.facts.rooms)))

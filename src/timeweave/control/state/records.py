@@ -257,6 +257,7 @@ class Group(msgspec.Struct, frozen=True):
     in_use: tuple[str, ...]
     serial: int = 0  # of the report that this is from
     launch: tuple[str, ...] = ()  # its launch's first and latest `Demand.shape`, if it names no job
+    joined: str = ""  # the submitted job that such a launch has joined
 
 
 LinkFactors = tuple[tuple[NamedLink, float], ...]  # measured rates over the file's, where not 1
