@@ -168,3 +168,9 @@ def test_a_switch_is_of_the_management_network_only_if_most_of_its_cables_are(re
     other = "g:eth1 -- other:swp1; other:swp2 -- s1:swp2; other:swp3 -- s2:swp2"
     links, _ = read(f"graph {{ {FABRIC.replace('function=spine', '')}; {other}; {extra} }}", *RATES)
     assert links == ["g other 100", *CABLES, "other s1 400", "other s2 400"]
+
+
+def test_a_switch_that_could_be_a_core_or_an_empty_leaf_is_named(read):
+    trunks = (f"sw{n}:swp{k} -- sw{k}:swp{n}" for n in (1, 2, 3) for k in (4, 5))
+    text = f"graph {{ g1:eth1 -- sw1:swp9; g2:eth1 -- sw2:swp9; {'; '.join(trunks)} }}"
+    assert "empty leaves: sw3" in read(text, *RATES)[1]

@@ -115,6 +115,9 @@ class Survey:
         if tiers.idle_leaves:
             names = brief(sorted(tiers.idle_leaves, key=natural_order))
             self.notes.append(f"took these switches for leaves with no hosts: {names}")
+        if tiers.doubtful_tops:
+            names = brief(sorted(tiers.doubtful_tops, key=natural_order))
+            self.notes.append(f"took these for parents, but they may be empty leaves: {names}")
 
     def _find_parents(self, switches: Iterable[str]) -> None:
         """These are said to have uplinks. If one has none, what seemed an odd leaf is above it."""

@@ -31,6 +31,7 @@ class Tiers:
         tails, heads = np.array(ends, np.int32).reshape(-1, 2).T
         self._graph = csr_array((np.ones(len(ends)), (tails, heads)), (len(self._index),) * 2)
         self.idle_leaves: set[str] = set()  # with no hosts
+        self.doubtful_tops: set[str] = set()  # that could as well be such leaves
         self.odd_leaves: set[str] = set()  # small, and named unlike the largest
         self._height = np.zeros(len(self._index))
         if self._served:
@@ -71,6 +72,8 @@ class Tiers:
                 it not in dead_ends or self._outranks(it, name, stems) for it in rivals
             ):
                 self.idle_leaves.add(name)
+            elif _stem(name) in stems and trunks[name].isdisjoint(leaves):
+                self.doubtful_tops.add(name)
         self._measure_from(leaves | self.idle_leaves)
 
     @staticmethod
