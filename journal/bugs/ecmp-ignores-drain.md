@@ -9,6 +9,6 @@ It moves only once the new connection is answered, so a firewall or a dead link 
 
 **Measured.** On that testbed, from the interfaces' counters, the cable carried 0.24 of another uplink's bytes in the first 10 s, and 0.02 to 0.03 from then on.
 
-**Limits.** Acknowledgements cross it until routes are known. Where no route can be learned, nothing can be spared.
+**Limits.** Acknowledgements [left it only with a later fix](acknowledgements-cross-drain.md). Where no route can be learned, nothing can be spared.
 
 **Test.** `test_frames_leave_a_drained_uplink_long_before_routes_are_known`.

@@ -9,8 +9,9 @@ import pytest
 from benchmarks.clusters import leaf_spine
 from benchmarks.learning import HashedFabric, SimulatedLoop, far_routes
 from tests.survey.test_survey import leaves, three_tiers
-from timeweave.agent.ecmp import messages
+from timeweave.agent.ecmp import messages, sparing
 from timeweave.agent.ecmp.race import Race
+from timeweave.agent.ecmp.strands import Strands
 from timeweave.model.addresses import reverse
 from timeweave.remote.locations import Flow
 
@@ -119,6 +120,32 @@ def test_a_route_over_a_dead_link_is_not_dialled_blind_and_is_learned_once_it_he
     simulated(scenario, leaves(3, 2), tmp_path)
 
 
+def test_strands_leave_a_spared_cable_both_ways(tmp_path, monkeypatch):
+    async def scenario(fabric, routes):
+        async def swap(lane, flow):
+            strands.ports[lane] = flow.source_port
+
+        def crossing():
+            flows = [Flow(ends[0], port, *ends[1:]) for port in strands.ports.values()]
+            flows += [Flow(*flow[2:], *flow[:2]) for flow in flows]
+            return {link for flow in flows for link in fabric.route(flow)} & cable
+
+        strands, ends = Strands(), fabric.locations.ends(route := routes[0])
+        strands.ports = {bytes([number]): 40_000 + number for number in range(16)}
+        strands.handles, cable = dict(strands.ports), frozenset([route[1], route[1] ^ 1])
+        monkeypatch.setattr(sparing, "unpack_lane", lambda _: ends)
+        mover = sparing.Sparing(fabric.hosts[fabric.table.tail[route[0]]], strands, None, None)
+        mover._swap = swap
+        assert crossing() == cable
+        for _ in range(60):
+            mover.spare(cable)
+            await asyncio.sleep(1)
+        mover.close()
+        assert not crossing()
+
+    simulated(scenario, leaves(2, 2, 3), tmp_path)
+
+
 def test_no_message_harms_an_agent(tmp_path):
     async def scenario(fabric, routes):
         asyncio.get_running_loop().set_exception_handler(
@@ -134,6 +161,8 @@ def test_no_message_harms_an_agent(tmp_path):
                         messages.Answer(wiring, where, number, number, number),
                         messages.Rehashed(wiring, where),
                         messages.Again(wiring, where),
+                        messages.WhichWay(wiring, where, number, number, number, number),
+                        messages.WayBack(wiring, where, number, (number,)),
                     ):
                         sealed = messages.seal(message, bytes(32))
                         for data in (sealed, sealed[:-1], messages.seal(message, b"other")):

@@ -41,7 +41,16 @@ class Again(_Message, tag=3, frozen=True):
     """A question's turn has come, but too long after it was last asked."""
 
 
-Message = Question | Answer | Rehashed | Again
+class WhichWay(Question, tag=4, frozen=True):
+    """Which path is the way back to this source port? Its own `path` is unused."""
+
+
+class WayBack(_Message, tag=5, frozen=True):
+    source_port: int
+    links: tuple[int, ...]  # empty if it could not be traced
+
+
+Message = Question | Answer | Rehashed | Again | WhichWay | WayBack
 _decoder = msgspec.msgpack.Decoder(Message)
 
 

@@ -20,7 +20,15 @@ from pathlib import Path
 
 from timeweave.agent.ecmp import messages
 from timeweave.agent.ecmp.book import MIRRORED, OTHER, UNANSWERED, Book, Ends
-from timeweave.agent.ecmp.messages import Again, Answer, Message, Question, Rehashed
+from timeweave.agent.ecmp.messages import (
+    Again,
+    Answer,
+    Message,
+    Question,
+    Rehashed,
+    WayBack,
+    WhichWay,
+)
 from timeweave.agent.ecmp.names import Names
 from timeweave.agent.ecmp.search import Search
 from timeweave.agent.ecmp.tracer import NEEDS, Probe, Tracer
@@ -78,6 +86,7 @@ class Steering:
         self._searches: dict[tuple[int, int], Search] = {}  # by own port and last switch
         self._search_by_addresses: dict[tuple[str, str], Search] = {}
         self._questions: dict[Question, float] = {}  # and when each was last asked
+        self._ways_back: dict[tuple[Ends, int], asyncio.Queue[Route]] = {}  # that are awaited
         self._opening: set[Flow] = set()
         self._turns: dict[tuple[int, int, int], asyncio.Lock] = defaultdict(asyncio.Lock)
         self._tasks: set[asyncio.Task[None]] = set()
@@ -191,6 +200,9 @@ class Steering:
                     return
                 self._start(self._answer(message))
             self._questions[message] = asyncio.get_running_loop().time()
+        elif isinstance(message, WayBack):
+            if answers := self._ways_back.get((message.ends, message.source_port)):
+                answers.put_nowait(message.links)
         elif search := self._search_of(message.ends):
             if isinstance(message, Rehashed):
                 search.forget_backs(message.ends)
@@ -206,6 +218,20 @@ class Steering:
             self._start(
                 self._ask(flow, Question(self.wiring, ends, source_port, path, own_port, need))
             )
+
+    async def way_back(self, flow: Flow, need: int) -> Route:
+        """The path by which a new flow would be answered. Empty unless its peer soon says."""
+        ends, port = (flow[0], *flow[2:]), flow.source_port
+        answers = self._ways_back[ends, port] = asyncio.Queue()
+        try:
+            with suppress(OSError):  # a timeout is one
+                if await self._probe(flow, FAR, OPEN_WAIT_S) == flow.destination:
+                    reply_port = self._own_port(ends[0])
+                    self._send(ends, WhichWay(self.wiring, ends, port, 0, reply_port, need))
+                    return await asyncio.wait_for(answers.get(), REMEMBERED_S)
+            return ()
+        finally:
+            self._ways_back.pop((ends, port), None)
 
     def withdraw_answers(self, search: Search) -> None:
         for other in self._searches.values():
@@ -261,11 +287,12 @@ class Steering:
                     ask = partial(self._probe_back, question)
                     path = await self.tracer.trace(flow, list(paths), need, ask=ask)
                 except (OSError, OverflowError):  # the flow is connected, and cannot be traced
-                    back = OTHER
+                    path, back = None, OTHER
                 else:
                     mirrors = path and theirs.get(reverse(path)) == question.path
                     back = MIRRORED if mirrors else OTHER if path else UNANSWERED
-            answer = Answer(self.wiring, question.ends, question.source_port, question.path, back)
+            head, wants_way = (self.wiring, question.ends, flow[3]), isinstance(question, WhichWay)
+            answer = WayBack(*head, path or ()) if wants_way else Answer(*head, question.path, back)
             self._send((own, asker, question.reply_port), answer)
         finally:
             del self._questions[question]

@@ -3,6 +3,8 @@
 Among `n` paths, a port takes a given one both ways once in `n * n` tries, but nearly any port
 misses a given link. So strands get such ports long before routes are known. A strand moves only to
 a connection that has been answered, so a spared link stays in use where no other way works.
+
+The frames leave the link first. The strand then moves again, to a port whose way back is clear too.
 """
 
 from __future__ import annotations
@@ -44,8 +46,11 @@ class Sparing:
         self._asked_s: dict[int, float] = {}  # by link
         self._looked_s = -inf
         self._traced: dict[Lane, tuple[int, Route]] = {}  # a strand's port, and that port's path
+        self._backs: dict[Lane, Route] = {}  # and its way back, if that is known
         self._moves: dict[Lane, asyncio.Task[None]] = {}
+        self._second_moves: set[Lane] = set()  # they give way if a further link must be spared
         self._turns: dict[Ends, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._asking = asyncio.Lock()
 
     def spare(self, links: frozenset[int]) -> None:
         """A host's groups share its strands, so those keep off what any of them spares."""
@@ -58,6 +63,10 @@ class Sparing:
             k: at_s for k, at_s in self._asked_s.items() if now_s < at_s + REMEMBERED_S
         }
         self._moves = {lane: move for lane, move in self._moves.items() if not move.done()}
+        self._second_moves &= self._moves.keys()
+        for lane in [it for it in self._second_moves if not self._frames_are_clear(it)]:
+            self._second_moves.remove(lane)
+            self._moves.pop(lane).cancel()
         for lane in sorted(self._strands.handles.keys() - self._moves.keys()):
             if self._should_move(lane):
                 self._moves[lane] = asyncio.create_task(self._move(lane))
@@ -69,9 +78,13 @@ class Sparing:
     def _is_clear(self, path: Route) -> bool:
         return self._asked_s.keys().isdisjoint(path)
 
-    def _should_move(self, lane: Lane) -> bool:
+    def _frames_are_clear(self, lane: Lane) -> bool:
         port, path = self._traced.get(lane, (0, ()))
-        if port == self._strands.ports.get(lane) and self._is_clear(path):
+        return port == self._strands.ports.get(lane) and self._is_clear(path)
+
+    def _should_move(self, lane: Lane) -> bool:
+        back = self._backs.get(lane)
+        if back and self._is_clear(back) and self._frames_are_clear(lane):
             return False
         choices = self._steering.choices(*unpack_lane(lane)[:2])
         return lane in self._strands.handles and len(set(map(self._is_clear, choices))) > 1
@@ -88,9 +101,18 @@ class Sparing:
                         return
                     flow = Flow(ends[0], steering.book.page(ends).next_port(), *ends[1:])
                     path = await steering.tracer.trace(flow, choices, FIND_USED)
-                if path and self._is_clear(path):
+                if not (path and self._is_clear(path)):
+                    continue
+                back: Route = ()
+                if self._frames_are_clear(lane):
+                    self._second_moves.add(lane)
+                    async with self._asking:  # a queue at the peers would outlast the question
+                        back = await steering.way_back(flow, FIND_USED)
+                    if not back:
+                        break
+                if self._is_clear(back):
                     await self._swap(lane, flow)
-                    self._traced[lane] = flow.source_port, path
+                    self._traced[lane], self._backs[lane] = (flow.source_port, path), back
                     return
         await asyncio.sleep(REST_S)
 
