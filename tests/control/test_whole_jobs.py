@@ -23,6 +23,7 @@ from timeweave.plan.api import plan
 from timeweave.remote.admin import Collect, Drain, GroupRequest, JobInfo, JobRequest, Rollback
 from timeweave.remote.connection import Refused
 from timeweave.remote.messages import PlanKey
+from timeweave.verify import verify
 
 SIZE = 1 << 20
 
@@ -364,3 +365,12 @@ def test_the_limits_of_a_file_for_the_first_group_are_not_the_jobs(service):
     upload(service, (0, 1), 1, avoid_links=tuple(sorted(uplinks)))
     assert service.root("train", hosts, PlanKey("all-gather", SIZE)).next_version(20)
     assert upload(service, (0, 4), 1).pinned
+
+
+def test_groups_that_share_a_schedule_all_count_in_its_times(service):
+    (alone,) = submit(service, 1).plans
+    (shared,) = service.submit("train", size=0, groups=3 * pairs(service, 1)).plans
+    one = verify(service.schedule(shared.version))
+    assert shared.finish_s == pytest.approx(3 * one.finish_s)
+    (bounds,) = service.call("GET", "/v1/jobs/train/bounds", into=JobInfo).plans
+    assert (bounds.copies, bounds.bound_s) == (3, pytest.approx(3 * alone.bound_s, rel=0.05))

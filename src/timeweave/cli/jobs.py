@@ -47,7 +47,8 @@ def jobs_table(jobs: Sequence[admin.JobInfo], alone: bool = False) -> str:
             alike[likeness].append(plan)
         for (kind, size, ranks, notes, _), plans in alike.items():
             plan = max(plans, key=lambda plan: plan.finish_s or 0)
-            hosts = shorten(plan.hosts) + (f" and {len(plans) - 1} like it" if plans[1:] else "")
+            others = sum(it.copies for it in plans) - 1
+            hosts = shorten(plan.hosts) + (f" and {others} like it" if others else "")
             times = [plan.finish_s, plan.bound_s] + [plan.bound_alone_s] * alone
             owner = (job.name, f"{job.weight:g}", f"{job.share:.0%}", job.groups)
             what = (kind, "matrix" if size is None else size, ranks, hosts, plan.version or "-")

@@ -87,6 +87,7 @@ class PlanInfo(msgspec.Struct):
     varying: bool = False
     experts: bool = False
     pinned: bool = False
+    copies: int = 1  # submitted groups with this very call. The times are for all of them
 
 
 class JobInfo(msgspec.Struct):

@@ -489,7 +489,8 @@ class Assignments:
             self._due.update(dict.fromkeys(stale))  # their links may have changed
             return
         chosen = filter(None, (needs[it].plan for it in wanted.demands))
-        answer = Answer(tuple(plan.key for plan in chosen), wanted.shape, 0, wanted.extent)
+        keys = tuple(plan.key for plan in chosen)
+        answer = Answer(keys, wanted.shape, extent=wanted.extent, copies=wanted.copies)
         plans = [self._catalog.plans[key] for key in answer.plans]
         self._catalog.answers.note_submit(name, answer)
         self.give(name, replace(record, answered=record.latest, pins=()), answer, plans)

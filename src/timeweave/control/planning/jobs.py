@@ -80,6 +80,7 @@ class Jobs:
         )
         if not pinned and pin in self._catalog.blobs.lost:
             aside = "its file is damaged, and no controller has another"
+        copies = dict(zip(self._catalog.demands_in(job.answer), job.answer.copies, strict=False))
         return JobInfo(
             name,
             job.answer.version,
@@ -91,7 +92,7 @@ class Jobs:
             share=self._assignments.division.least_share(name),
             groups=len(active.groups),
             history=list(job.history),
-            plans=list(map(_plan_info, needs)),
+            plans=[_plan_info(it, copies.get(it.demand, 1)) for it in needs],
             silent_hosts=self._assignments.silent_hosts(name),
             pin=pin,
             pin_aside=aside,
@@ -119,9 +120,9 @@ class Jobs:
             if not need.joint
         ]
         for plan, demand, shared, alone in bases:
-            plan.bound_alone_s = await self._bound(demand, alone)
-            same = shared == alone
-            plan.bound_s = plan.bound_alone_s if same else await self._bound(demand, shared)
+            plan.bound_alone_s = plan.bound_s = plan.copies * await self._bound(demand, alone)
+            if shared != alone:
+                plan.bound_s = plan.copies * await self._bound(demand, shared)
         return job
 
     async def _bound(self, demand: Demand, basis: Basis) -> float:
@@ -166,7 +167,7 @@ class Jobs:
         return list(self._assignments.active[name].needs.values())
 
 
-def _plan_info(need: Need) -> PlanInfo:
+def _plan_info(need: Need, copies: int) -> PlanInfo:
     facts = need.plan.facts if need.plan else None
     return PlanInfo(
         need.demand.collective,
@@ -174,12 +175,13 @@ def _plan_info(need: Need) -> PlanInfo:
         need.plan.version if need.plan else "",
         facts.fallback if facts else False,
         need.priority is None and not (need.pinned and need.unverified_s),
-        facts.finish_s if facts else None,
-        facts.bound_s if facts else None,
+        copies * facts.finish_s if facts else None,
+        copies * facts.bound_s if facts else None,
         need.error,
         hosts=compress(need.demand.hosts),
         ranks=sum(need.demand.ranks),
         varying=need.demand.varying,
         experts=bool(need.demand.experts),
         pinned=need.pinned,
+        copies=copies,
     )

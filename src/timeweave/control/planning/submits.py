@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+from collections import Counter
 from contextlib import AsyncExitStack
 
 import msgspec
@@ -97,7 +98,7 @@ class Submits(Desk):
         catalog, job = self._catalog, self._catalog.jobs.get(name)
         if job and not job.requests and job.answered.covers(request):
             demands = tuple(catalog.demands_in(job.answer))
-            company = Company(job.answer.shape, demands, job.answer.extent)
+            company = Company(job.answer.shape, demands, job.answer.extent, job.answer.copies)
             catalog.requests[row_of(name, request.tag)] = company
             catalog.put_job(name, replace(job, requests=(job.answered,)))
 
@@ -141,7 +142,8 @@ class Submits(Desk):
             demands.append(replace(demand, avoid_links=whole.avoid_links, no_relay=whole.no_relay))
             await asyncio.sleep(0)  # thousands would hold the leader up
         extent = whole if request.hosts else extent_of(demands)
-        return Company(whole.shape, tuple(dict.fromkeys(demands)), extent)
+        copies = Counter(demands)
+        return Company(whole.shape, tuple(copies), extent, tuple(copies.values()))
 
     async def _demand(self, request: JobRequest) -> Demand:
         self._cluster.require_topology()

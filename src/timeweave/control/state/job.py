@@ -21,6 +21,7 @@ class Company(msgspec.Struct, frozen=True, dict=True):
     shape: str  # of all the job's hosts and ranks; empty if it has no groups
     demands: tuple[Demand, ...]
     extent: Demand | None = None  # with groups: the job's own hosts, ranks and limits
+    copies: tuple[int, ...] = ()  # with groups: how many of them have each demand
 
     @cached_property
     def members(self) -> frozenset[Demand]:
@@ -54,6 +55,7 @@ class Answer(msgspec.Struct, frozen=True, dict=True):
     ambiguous: bool = False  # a submit with other groups was given its version too
     has_extra: bool = False  # its last plan is for a call that was only pinned
     partial: bool = False  # it may have had further groups, of which release 0.5 kept no list
+    copies: tuple[int, ...] = ()  # as in `Company`
 
     @cached_property
     def versions(self) -> tuple[str, ...]:
