@@ -56,7 +56,7 @@ from timeweave.errors import (
     SpareUnused,
     StateError,
 )
-from timeweave.model.cause import MOST_NAMED, Cause, Kind
+from timeweave.model.cause import Cause, Kind
 from timeweave.model.custody import NOT_HELD, Custody, Number
 from timeweave.model.membership import SILENCE_S
 from timeweave.remote.rendezvous import NO_RECORD, Answer, Join, family_of, name_ranks
@@ -370,8 +370,7 @@ class Loop:
             raise CollectiveError(
                 f"step {self.state.step} failed {self._failures} times in a row: {error}"
             ).with_fields(error) from error
-        cause = Cause(cast(Kind, error.kind), error.ranks, error.hosts[:MOST_NAMED])
-        cause = cause if len(cause.ranks) <= MOST_NAMED else replace(cause, ranks=())
+        cause = Cause(cast(Kind, error.kind), error.ranks, error.hosts)
         self.group._channel.begin_abort(f"aborted: {error}", cause=cause)
         self.group.abort(str(error))
         if self._on_failure:
