@@ -8,7 +8,12 @@ the arrival timeout, which under PyTorch is 30 minutes by default. 0.3.0 does th
 **Fix, under PyTorch.** A process knows whether its only thread is blocked. After 10 s it writes its groups' counts of calls to PyTorch's store, and looks for a ring there
 (`client/torch/deadlock.py`). `tests/torch_backend/test_losing.py` has a ring of four.
 
-**Open** in the plain client and under a `Job`, which have no shared store, for messages, and in a process with other threads. An agent knows that a process waits in another group, but not that it cannot make the call. Another of its threads may, as with an asynchronous
-checkpoint, and the call that it waits in may be asynchronous. Failing such a cycle after 30 s would fail those programs whenever a rank is that late.
+**Fix, in the plain client.** It has no shared store, so such a process tells the controllers its groups' steps every 5 s, and they look for the ring (`client/stuck.py`, `control/groups/rings.py`).
+They store nothing. The backend keeps its own search, since it alone knows of its queued calls. The cost is one weak reference for each wait, and those requests during a wait of over 10 s.
 
-**Test.** `test_calls_in_opposite_orders_fail_in_30_s_whatever_the_timeout[60]` in `tests/client/simulation/test_opposite_orders.py` is expected to fail.
+**Open** for messages, under a `Job` while the backend has threads, and with no controller.
+
+**No fix is possible** if a process has another thread or a callback. Take two programs that are alike for 30 s, with a thread that sleeps. In one it then makes the missing call, as an asynchronous
+checkpoint does, and in the other it never does. The first has only a late rank, which is owed its arrival timeout, and nothing tells the two apart in time.
+
+**Test.** `tests/client/simulation/test_opposite_orders.py`, which also has those programs that must not fail.

@@ -46,6 +46,7 @@ class _Sort(msgspec.Struct, frozen=True):
     peeks: bool = False
     asks_run: bool = False
     orphaned: bool = False
+    seeks_ring: bool = False
     ends: int | None = None
 
 

@@ -17,6 +17,7 @@ import math
 import os
 import threading
 import time
+import weakref
 from collections.abc import Callable
 from enum import Enum
 from queue import Empty, SimpleQueue
@@ -148,6 +149,7 @@ class Channel:
             agent.attach(seat.attachment())
             if self._is_outdated():
                 agent.send(ipc.Abort("its hosts' agents have restarted", resumable=True))
+        family.waits.add(self)
         self._thread.start()
 
     def get_ready(self) -> None:
@@ -302,7 +304,8 @@ class Channel:
             raise TimeweaveError("a callback cannot wait for a later call of the same group")
         try:
             if timeout_s is None:
-                self._family.standstill.note(self, pending.step, time.monotonic())
+                self._family.standstill.note(self, pending.step, now_s := time.monotonic())
+                self._family.waits.latest = weakref.ref(pending), threading.get_ident(), now_s
                 self._read_for(pending)
             if pending.outcome is None:
                 self._bell.until(lambda: pending.outcome is not None, timeout_s)
@@ -485,6 +488,8 @@ class Channel:
                 self._give_up("gave no verdict in time")
             elif launch := self._failed_launch(OWN_VERDICT_S):
                 self.begin_abort(f"aborted: {launch.failure}", launch.unreachable)
+            else:
+                self._family.waits.look(self)
         elif message is None or type(message) is ipc.Failed:
             raise _Ended(message)
         deadline.silent_s = 0.0

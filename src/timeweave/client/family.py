@@ -7,6 +7,7 @@ import sys
 from timeweave.client.descendants import Descendants
 from timeweave.client.errors_met import Errors
 from timeweave.client.standstill import Standstill
+from timeweave.client.stuck import Waits
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 
 
@@ -14,6 +15,7 @@ class Family:
     def __init__(self) -> None:
         self.errors: Errors = {}  # that the program has seen
         self.descendants, self.standstill = Descendants(), Standstill()
+        self.waits = Waits()
         self.handled_at_connect = sys.exception()  # which is therefore no reason for a reform
         self.has_aborted = False  # some group, and has begun no call since
         self.is_under_run = False  # so the program may not reform

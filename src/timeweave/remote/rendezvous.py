@@ -22,6 +22,7 @@ POLL_S = 2.0  # the controller answers within this, decided or not, and the clie
 RESUME_POLL_S = 0.5  # shorter, since the next agent to restart waits for its clients' answers
 PAUSE_S = 20.0  # between two signs of life, if a pause of 15 s falls there
 MAX_FAILURE_LENGTH = 500
+STUCK_EVERY_S = 5.0  # between the requests of a process that is `Stuck`
 QUOTING = ", which said: "  # in an answer, before a rank's own error
 ROUTES = ".messages"
 RESTING = "/resting"  # after a launch's name: where its agents list ranks that are between runs
@@ -49,6 +50,15 @@ class Awaited(NamedTuple):
 
     key: int
     ranks: tuple[int, ...]  # rank ids
+
+
+class Stuck(msgspec.Struct, frozen=True, array_like=True):
+    """A process that can make no call until a step has ended. Groups are named by keys."""
+
+    group: int
+    step: int
+    waited_s: float
+    called: dict[int, int]  # the last step, in each of its groups
 
 
 class Anchor(NamedTuple):
@@ -134,6 +144,8 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     lost_call: bool = False  # it has made one that does not count
     frozen: tuple[int, ...] = ()  # the rank ids that its agent blamed, on hosts that are well
     orphaned: bool = False  # it only says that it has outlived its agent
+    seeks_ring: bool = False  # it only asks whether those for whom it is `stuck` wait for it
+    stuck: Stuck | None = None
     # The rest is for `run`.
     custody: Custody | None = None
     most_ranks: int = 0  # that its process can take
@@ -186,6 +198,7 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     cut_off: tuple[str, ...] = ()  # those that do not reach the rest now
     fallback: bool = False  # the step from which it resumes was one
     lost_call: bool = False  # some rank said so to the reform that admitted the ticket
+    ring: tuple[int, ...] = ()  # rank ids, to one that `seeks_ring`
     restarting: bool = False  # answers an `inquiry`
     launch_id: str = ""  # in an admission to a whole launch: what a replacement must show
     is_first: bool = False  # that admission is to the launch's first generation

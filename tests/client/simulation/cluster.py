@@ -35,6 +35,7 @@ from timeweave.client import (
     route,
     runs,
     standstill,
+    stuck,
     transfer,
     turns,
 )
@@ -49,7 +50,7 @@ from timeweave.remote.statedir import StateDir
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 CLIENT = agent_socket, bell, channel, joining, pairs, resuming, route, transfer, turns
-CLIENT += asking, idle, lookout, loop, runs, standstill
+CLIENT += asking, idle, lookout, loop, runs, standstill, stuck
 SERVICE = attendance, deaths, door, presence, sightings, rendezvous
 ELECTION_S = 1.5
 

@@ -32,6 +32,7 @@ class Process:
     def __init__(self, kernel: Kernel) -> None:
         self.kernel, self.pid = kernel, len(kernel.processes) + 1
         self.stopped, self.dead, self.backlog, self.sockets = 0, False, [], []
+        self.threads: dict[greenlet, str] = {}  # with the module that each runs
         self.context = contextvars.Context()
         self.context.run(OWNER.set, self)
         kernel.processes.append(self)
@@ -42,6 +43,7 @@ class Process:
     def spawn(self, work, *arguments) -> greenlet:
         thread = greenlet(lambda: work(*arguments), self.kernel.hub)
         thread.gr_context = self.context.copy()
+        self.threads[thread] = getattr(work, "__module__", "")
         self.kernel.threads.append(thread)
         self.after(0, thread.switch)
         return thread
@@ -284,6 +286,10 @@ def _stand_ins(kernel: Kernel) -> dict[str, object]:
         def is_alive(self) -> bool:
             return self._thread is not None and not self._thread.dead
 
+    def threads() -> list[SimpleNamespace]:
+        own = OWNER.get().threads
+        return [SimpleNamespace(ident=id(it), __module__=own[it]) for it in own if not it.dead]
+
     def token_hex(length: int) -> str:
         return kernel.random.randbytes(length).hex()
 
@@ -291,7 +297,11 @@ def _stand_ins(kernel: Kernel) -> dict[str, object]:
         "time": SimpleNamespace(monotonic=kernel.now, sleep=kernel.block),
         "SimpleQueue": SimpleQueue,
         "threading": SimpleNamespace(
-            Thread=Thread, Lock=Lock, RLock=RLock, get_ident=lambda: id(getcurrent())
+            Thread=Thread,
+            Lock=Lock,
+            RLock=RLock,
+            enumerate=threads,
+            get_ident=lambda: id(getcurrent()),
         ),
         "_thread": SimpleNamespace(
             start_new_thread=lambda work, given: Thread(work, given).start()

@@ -2,14 +2,13 @@
 
 import pytest
 
+from tests.client.simulation.kernel import OWNER
 from tests.client.simulation.programs import staged
-from tests.simulation.job import Violation, require
+from tests.simulation.job import require
 from timeweave import CollectiveError
 
-STILL_OPEN = pytest.mark.xfail(strict=True, raises=Violation, reason="each is only late")
 
-
-@pytest.mark.parametrize("timeout_s", [20, pytest.param(60, marks=STILL_OPEN)])
+@pytest.mark.parametrize("timeout_s", [20, 60])
 def test_calls_in_opposite_orders_fail_in_30_s_whatever_the_timeout(timeout_s):
     def work(group):
         pair = [group.subgroup([0, 1], name, timeout_s) for name in "ab"]
@@ -20,3 +19,47 @@ def test_calls_in_opposite_orders_fail_in_30_s_whatever_the_timeout(timeout_s):
 
     with staged(2) as stage:
         require(max(stage.results(stage.launch(work, range(2)))) <= 30, "it took the timeout")
+
+
+def test_a_ring_of_three_is_named_once_its_last_rank_has_come():
+    def work(group):
+        pairs = [group.subgroup([rank, (rank + 1) % 3], "", 1000) for rank in range(3)]
+        stage.sleep(40 * group.rank)
+        with pytest.raises(CollectiveError, match="opposite orders") as caught:
+            pairs[group.rank].barrier()
+        return caught.value.kind, caught.value.ranks
+
+    with staged(3) as stage:
+        assert stage.results(stage.launch(work, range(3)), 110) == 3 * [("mismatch", (0, 1, 2))]
+
+
+def test_a_chain_of_waits_for_a_late_rank_is_no_ring():
+    def work(group):
+        pairs = [group.subgroup(ranks, "", 1000) for ranks in ([1, 2], [0, 1])]
+        stage.sleep(60 * (group.rank == 2))
+        return [pair.barrier().step for pair in pairs if pair]
+
+    with staged(3) as stage:
+        assert stage.results(stage.launch(work, range(3))) == [[0], [0, 0], [0]]
+
+
+@pytest.mark.parametrize("maker", ["thread", "callback"])
+def test_a_call_that_something_else_may_make_is_waited_for(maker):
+    def work(group):
+        first, second = (group.subgroup([0, 1], name, 1000) for name in "ab")
+        late = group.subgroup([0, 2], "", 1000)
+        if group.rank == 2:
+            stage.sleep(60)
+            return late.barrier().step
+        if group.rank == 0:
+            pending = late.start.barrier()
+            if maker == "thread":
+                OWNER.get().spawn(lambda: (stage.sleep(60), second.barrier()))
+            else:
+                pending.add_done_callback(lambda _: second.start.barrier())
+        else:
+            second.barrier()
+        return first.barrier().step
+
+    with staged(3) as stage:
+        assert stage.results(stage.launch(work, range(3))) == [0, 0, 0]

@@ -19,12 +19,11 @@ from functools import cache
 import msgspec
 import torch.distributed as dist
 
+from timeweave.client.stuck import HARMLESS, OWN, STUCK_S, module_of
 from timeweave.client.torch.runner import Runner
 from timeweave.client.torch.work import FUTURE_THREAD
 
-LOOK_S, STUCK_S = 1.0, 10.0
-# These libraries' threads make no call.
-HARMLESS = "timeweave.", "multiprocessing.queues", "tqdm.", "torch.utils.data."
+LOOK_S = 1.0
 
 
 class Stuck(msgspec.Struct):
@@ -114,7 +113,4 @@ def _is_alone() -> bool:
 
 def _is_harmless(thread: threading.Thread) -> bool:
     """A future's thread runs the program's callbacks."""
-    runs = getattr(thread, "_target", None) or thread
-    return thread.name != FUTURE_THREAD and str(getattr(runs, "__module__", "")).startswith(
-        HARMLESS
-    )
+    return thread.name != FUTURE_THREAD and module_of(thread).startswith((OWN, *HARMLESS))

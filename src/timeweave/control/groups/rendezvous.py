@@ -46,6 +46,7 @@ from timeweave.control.groups.meeting import CLEAR, RANK_S, Meeting, Outlook
 from timeweave.control.groups.muster import Asking, Contacts
 from timeweave.control.groups.presence import MAX_GROUPS, Sightings
 from timeweave.control.groups.requests import read_join
+from timeweave.control.groups.rings import Rings
 from timeweave.control.groups.verdicts import with_routes_settled
 from timeweave.control.groups.vigil import Vigil, merged
 from timeweave.control.groups.witnesses import Witnesses
@@ -115,6 +116,7 @@ class Rendezvous:
         self._drained, self._is_submitted = drained, is_submitted
         self._are_joined = are_joined
         self._sightings, self.deaths = Sightings(), Deaths()
+        self._rings = Rings(time.monotonic)
         self._attendance = Attendance(self._sightings, self.deaths, running)
         self._archive = Archive(store, running, fence or {})
         self._witnesses = witnesses or Witnesses(store)
@@ -371,6 +373,8 @@ class Rendezvous:
         elif join.orphaned:
             self.deaths.note_orphan(join)
             answer = Answer()
+        elif join.seeks_ring:
+            answer = Answer(ring=self._rings.through(join))
         elif join.asks_run:
             answer = await self._present_run(join)
         elif join.peeks:
@@ -747,9 +751,8 @@ def _needs_reading(meeting: Meeting) -> bool:
 
 def _is_aside(join: Join) -> bool:
     """Whether it only asks or tells something, and wants no place."""
-    return (
-        bool(join.inquiry) or join.asks_run or join.peeks or join.orphaned or join.ends is not None
-    )
+    asks = bool(join.inquiry) or join.asks_run or join.peeks or join.seeks_ring
+    return asks or join.orphaned or join.ends is not None
 
 
 def _blame(kind: Kind, ranks: Collection[int], meeting: Meeting) -> Cause:

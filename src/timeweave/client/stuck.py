@@ -1,0 +1,96 @@
+"""Fails a blocking call for which the ranks wait in a ring, as `control/groups/rings.py` finds.
+
+A process is *stuck* if it has long waited for a collective, and nothing else in it could make a
+call: neither another thread nor a callback. It then tells the controllers how far it has got in
+each of its groups.
+"""
+
+from __future__ import annotations
+
+import _thread
+import contextlib
+import threading
+import time
+import weakref
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from timeweave.client.offspring import key_of
+from timeweave.model.cause import Cause
+from timeweave.remote.rendezvous import STUCK_EVERY_S, Stuck, family_of, launch_name
+
+if TYPE_CHECKING:
+    from timeweave.client.channel import Channel
+    from timeweave.client.pending import Pending
+
+STUCK_S = 10.0
+# These modules' threads make no call.
+HARMLESS = "multiprocessing.queues", "tqdm.", "torch.utils.data."
+OWN, BACKEND = "timeweave.", "timeweave.client.torch."  # the second's threads start queued calls
+
+
+def module_of(thread: threading.Thread) -> str:
+    return str(getattr(getattr(thread, "_target", None) or thread, "__module__", ""))
+
+
+class Waits:
+    """One launch's, in one process."""
+
+    def __init__(self) -> None:
+        self._channels = weakref.WeakValueDictionary[int, "Channel"]()
+        self.latest: tuple[weakref.ref[Pending], int, float] | None = None  # thread, and start
+        self._due_s = 0.0
+
+    def add(self, channel: Channel) -> None:
+        if not family_of(channel.seat.first.group):
+            self._channels[_key(channel)] = channel
+
+    def look(self, channel: Channel) -> None:
+        """Now and then, while that has a call open. It does not block."""
+        wait, now_s = self.latest, time.monotonic()
+        if not wait or not (pending := wait[0]()) or pending._channel is not channel:
+            return
+        _, thread, since_s = wait
+        if now_s < max(since_s + STUCK_S, self._due_s) or channel.all_have_called:
+            return
+        self._due_s = now_s + STUCK_EVERY_S
+        channels = (it for each in self._channels.valuerefs() if (it := each()) and not it.failure)
+        called = {_key(each): _last_called(each) for each in channels}
+        stuck = Stuck(_key(channel), channel.ledger.committed + 1, now_s - since_s, called)
+        if len(called) > 1 and _is_alone(thread, channel) and pending.outcome is None:
+            with contextlib.suppress(RuntimeError):
+                _thread.start_new_thread(_ask, (channel, stuck))
+
+
+def _ask(channel: Channel, stuck: Stuck) -> None:
+    seat = channel.seat
+    request = replace(seat.request(seeks_ring=True, stuck=stuck), first_members=(), first_hosts=())
+    request = replace(request, group=launch_name(request.group))
+    ring = seat.new_joiner().ask_once(request, STUCK_EVERY_S).ring
+    if ring and channel.ledger.committed < stuck.step:
+        channel.abort(
+            f"found that the rank ids {list(ring)} wait for each other in different groups: their "
+            "blocking calls are in opposite orders",
+            cause=Cause("mismatch", ring),
+        )
+
+
+def _key(channel: Channel) -> int:
+    first = channel.seat.first
+    return key_of(f"{first.group} {first.launch} {first.generation}")
+
+
+def _last_called(channel: Channel) -> int:
+    calls = channel.ledger.open.copy()
+    return calls[-1].last_step if calls else channel.ledger.committed
+
+
+def _is_alone(thread: int, channel: Channel) -> bool:
+    others = (module_of(each) for each in threading.enumerate() if each.ident != thread)
+    if any(it.startswith(BACKEND) or not it.startswith((OWN, *HARMLESS)) for it in others):
+        return False
+    uses = channel.hazards._uses
+    calls = (each.pending for each in uses.calls.copy())
+    own = (each for each in calls if not family_of(each._channel.seat.first.group))
+    return not any(each.callbacks for each in (*own, *uses.transfers.copy()))
