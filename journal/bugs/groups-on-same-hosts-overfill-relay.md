@@ -7,10 +7,12 @@ Found by a model that measured the agents' memory on a testbed. Under eight redu
 **Fix.** A room counts once for each group, rounded up to a power of two so that replans are few. A new group is not told its version while one that it meets is being replanned, or still runs on a larger part.
 It then waits, or borrows its direct schedule.
 
+**Failed try.** Waiting only until the smaller plans were published left 1.2 times a buffer of 64 MiB in the first round.
+
 **Not chosen.** Planning the new group for what is free. That is often nothing, and a group with no schedule for its part gets the whole.
 Nor do these rules apply to a job whose calls could never fill a buffer, which would only be stalled.
 
-**Measured** with `python -m benchmarks.group_limits`, in single runs on three busy cores. The relay now grows by 1.3 to 1.8 times a buffer of 16 MiB, and by 0.6 of one of 64 MiB after the first round.
+**Measured** with `python -m benchmarks.group_limits`, in single runs on three busy cores. The relay now grows by 1.3 to 1.8 times a buffer of 16 MiB, and by 0.6 of one of 64 MiB.
 With a buffer of 2 MiB it still grows by 27 MiB. So about 3 MiB for each group seems not to depend on the buffer, and I did not trace it.
 
 **Still open.** A group with no schedule in use does not wait, since it would fail if the replans took 28 s. Nobody waits for a pinned plan, or one whose replan failed. A group for which no schedule fits its part gets the whole.

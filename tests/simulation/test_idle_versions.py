@@ -5,6 +5,8 @@ from random import Random
 import numpy as np
 import pytest
 
+from tests.simulation import test_experts
+from tests.simulation.experts import EXPERTS
 from tests.simulation.job import Job, Version
 from tests.simulation.test_agreement import cluster, warm
 from tests.simulation.test_direct import launched, on_a_star
@@ -142,6 +144,16 @@ def test_late_ranks_that_race_with_the_change_run_on_one_version(queued, can_ref
         wait_s = limits.IDLE_S + random.choice([0.01, 0.05, 2]) * random.uniform(-0.3, 2)
         are_new.append(late_for_a_change(job, late, wait_s, name := f"new{number}") == name)
     assert set(are_new) == {False, True}
+
+
+@pytest.mark.parametrize("kind", test_experts.KINDS)
+def test_tokens_begin_again_under_another_rule(kind):
+    job = test_experts.start(kind)
+    job.lingers, versions = True, test_experts.two_racks(EXPERTS.least_buffer_bytes)
+    assert not any(finish(job))
+    for late, name in (0, "direct"), (5, "relayed"):
+        job.network.controller.current = versions[name]
+        assert late_for_a_change(job, [late], 5, f"new{late}") == f"new{late}"
 
 
 @pytest.mark.xfail(strict=True, reason="a host that has received its whole result keeps it")
