@@ -47,3 +47,9 @@ def test_frames_grow_alike_at_both_ends(collective, blocks):
 def test_a_call_whose_size_no_host_knows_is_refused_with_the_cause():
     with pytest.raises(TimeweaveError, match="relay_buffer_bytes"):
         rows_of(0, "all-to-all", (2, 2), np.full(4, BLOCK))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all frames are laid out at once")
+def test_a_large_call_has_no_frame_over_its_relays_buffer():
+    rows = rows_of(0, "all-to-all", (2, 2))
+    assert rows["length"][rows["kind"] == SEND].max() <= LINE.hosts[1].relay_buffer_bytes

@@ -1,5 +1,7 @@
 """A short limit on silence holds while an agent restarts, for all hosts but that agent's."""
 
+from unittest.mock import patch
+
 import pytest
 
 from tests.client.simulation.programs import staged
@@ -47,3 +49,18 @@ def test_the_restart_itself_and_a_busy_rank_cost_only_time(busy, leader):
         stage.kernel.run(16)
         programs[busy].go_on()
         assert stage.results(programs) == [None] * 4
+
+
+@pytest.mark.parametrize("away_s", [0.5, 2, 4.5])
+@pytest.mark.parametrize("lost", [1, 3], ids=["the restarting host", "another"])
+def test_a_host_that_loses_power_and_is_back_without_its_ranks_is_reported(lost, away_s):
+    with staged(4) as stage:
+        programs, cluster = waiting_for_a_restart(stage), stage.cluster
+        stage.kernel.run(0.5)
+        victim, agent = programs.pop(lost), cluster.agents[f"h{lost}"]
+        victim.freeze()  # with no power, nothing closes their connections
+        with patch.object(cluster.term.rendezvous.deaths, "note_closed", lambda *_: None):
+            agent.die()
+        cluster.world.after(away_s, cluster.start_agent, agent.host)
+        for error in stage.results(programs, within_s=SILENCE_S + 9):
+            assert f"rank {lost} on host h{lost} gave no sign of life" in str(error)

@@ -1,0 +1,93 @@
+"""How soon the survivors go on, if a second fault falls between their error and their reform."""
+
+import numpy as np
+import pytest
+
+import timeweave
+from tests.client.simulation.programs import Script, keywords, staged
+from tests.client.simulation.test_open_bugs import still_open
+from tests.client.simulation.test_programs import fails
+from tests.client.simulation.test_unseen_crash import SOON_S
+from tests.simulation.job import require
+
+
+def cut(stage, _):
+    stage.cluster.agents["h2"].cut_s = stage.kernel.now()
+
+
+def freeze(stage, program):
+    stage.cluster.agents["h2"].freeze()
+    program.freeze()
+
+
+def kill_agent(stage, _):
+    stage.cluster.agents["h2"].die()
+
+
+def kill_host(stage, program):
+    stage.kill(2, program)
+
+
+def survivors_go_on_soon(first, second, with_leader):
+    """Rank 4 is lost. The second fault hits rank 2 after its error, and before its `reform()`."""
+    told = set()
+
+    def work(group):
+        group.barrier()
+        stage.sleep(100 * (group.rank == 4))
+        fails(group.barrier)
+        told.add(group.rank)
+        stage.sleep(1.5 * (group.rank == 2))
+        group.reform()
+        group.barrier()
+        return group.members
+
+    with staged(5) as stage:
+        programs = stage.launch(work, range(5))
+        stage.kernel.run(9)
+        stage.kill(4, programs.pop()) if first == "host" else programs.pop().die()
+        assert stage.kernel.run(3, lambda: len(told) == 4)
+        stage.kernel.run(0.5)
+        if with_leader:
+            stage.cluster.kill_leader()
+        second(stage, programs.pop(2))
+        assert stage.results(programs, SOON_S) == [(0, 1, 3)] * 3
+
+
+@pytest.mark.parametrize("with_leader", [False, True])
+@pytest.mark.parametrize("second", [cut, freeze, kill_agent, kill_host])
+def test_a_second_fault_after_a_hosts_death_has_no_20_s_of_its_own(second, with_leader):
+    survivors_go_on_soon("host", second, with_leader)
+
+
+@pytest.mark.parametrize(
+    ("second", "with_leader"), [(cut, False), (cut, True), (kill_agent, False), (kill_host, False)]
+)
+def test_nor_has_a_cut_or_a_crash_after_a_ranks_exit(second, with_leader):
+    survivors_go_on_soon("rank", second, with_leader)
+
+
+@still_open("no leader saw its connection close, and the other agents are not asked to knock")
+@pytest.mark.parametrize("second", [kill_agent, kill_host])
+def test_a_crash_during_an_election_is_not_taken_for_a_pause(second):
+    survivors_go_on_soon("rank", second, with_leader=True)
+
+
+@still_open("a reform that follows no failure allows for a pause of 15 s, whatever the limit")
+def test_a_short_limit_on_silence_holds_between_two_runs():
+    def main(rank):
+        state = timeweave.State({"n": np.zeros(1)})
+        given = keywords(stage.cluster, rank, 4, rank) | {"silence_s": 2}
+        for steps in 1, 2:
+            timeweave.run(state, lambda group, _: group.barrier(), lambda *_: None, steps, **given)
+            rested.add(rank)
+            stage.sleep(steps == 1)
+
+    with staged(4) as stage:
+        rested = set()
+        scripts = [Script(stage.cluster, lambda rank=rank: main(rank)) for rank in range(4)]
+        assert stage.kernel.run(30, lambda: len(rested) == 4)
+        freeze(stage, scripts.pop(2))
+        frozen_s = stage.kernel.now()
+        assert stage.results(scripts, 30) == [None] * 3
+        require(stage.kernel.now() < frozen_s + SOON_S, "the job stood still for 20 s")

@@ -1,0 +1,42 @@
+"""Promises that were eased, in their first form. journal/eased-limits.md has the list."""
+
+from functools import partial
+
+import pytest
+
+from tests.simulation.healing import LongCall
+from tests.simulation.job import Violation, require
+from tests.simulation.luck import with_any_luck
+from tests.simulation.timed import FAULT_S, TimedJob
+
+still_open = partial(pytest.mark.xfail, strict=True, raises=Violation)
+
+
+def pauses_twice(first: int, second: int, apart_s: float) -> None:
+    job = LongCall(6)
+    job.pause(first, 0.5, 14.5)
+    job.pause(second, 15 + apart_s, 14.5)
+    require(not job.errors(), "the call failed")
+
+
+@pytest.mark.parametrize(("first", "second"), [(0, 3), (3, 0), (2, 2)])
+def test_a_long_step_outlasts_two_pauses_of_29_s_in_all(first, second):
+    pauses_twice(first, second, apart_s=4)
+
+
+@still_open(reason="no frame is answered between them, so they seem one silence")
+@with_any_luck
+def test_a_long_step_outlasts_them_if_they_are_close_together():
+    for apart_s in 0.5, 2:
+        pauses_twice(3, 0, apart_s)
+
+
+@still_open(reason="the call's timer runs from the last proof that the rank was late")
+@with_any_luck
+def test_pauses_may_last_27_s_while_a_rank_is_late():
+    for at_s in FAULT_S + 12.91, FAULT_S + 13.81:
+        job = TimedJob()
+        job.network.at(FAULT_S, partial(setattr, job.clients[4], "is_late", True))
+        job.stall(0, at_s, 14)
+        job.stall(1, at_s + 13, 13.9)
+        require(not job.run(at_s + 35), "the call failed")
