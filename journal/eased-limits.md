@@ -53,7 +53,7 @@ S is `silence_s`. Several arguments use one fact: until a host is heard again, a
 | L38 | f23b7d83 | `no_hang` exempts a waiting spare | Impossible | A spare waits until a host is lost, which may be never. Its wait is exempt only if it had no place 60 s before the wait ended |
 | L39 | c1b7b0e1 | A spare is timed from the job's end. A restarted host may take another's place | Impossible; no loss | Nobody can be told of an end before it happens. A new process holds no shard, so it is a spare, and the check still compares each rank's shard with its place |
 | L40 | 9c65044e | 30 s for each of the calls that were noted together | Restored | `short_calls_end` in `tests/promises/liveness.py` allows 30 s |
-| L41 | 408c790b | A short call no longer outlasts a restart of 20 s with a pause of 14.5 s, or a port at 8% with a restart | Impossible | In the first, some host is away from 0 to 34 s. If the paused one never wakes, the error is due at 30 s, and until then the histories are the same. In the second, the call needs over 30 s, which is its limit. The bound of `test_a_short_call_has_no_time_for_both` is back at 30 s |
+| L41 | 408c790b | A short call no longer outlasts a restart of 20 s with a pause of 14.5 s, or a port at 8% with a restart | Impossible; open | In the first, some host is away from 0 to 34 s. If the paused one never wakes, the error is due at 30 s, and until then the histories are the same. The bound of `test_a_short_call_has_no_time_for_both` is back at 30 s. In the second, the data needs only 12.5 s and the restart 1 s, but it failed on 8 of 8 courses: `test_a_short_call_outlasts_a_port_at_8_percent_and_a_restart` |
 | L42 | ab53778a | A long step's two pauses last at most 27 s together | Open | Two of 14.5 s pass if they are 4 s apart: `test_a_long_step_outlasts_two_pauses_of_29_s_in_all`. Closer ones failed in 5 of 6 cases, once 31 s after the first began: `test_a_long_step_outlasts_them_if_they_are_close_together` |
 | L43 | d5a17b1e | A slowed step lasts at most 10 times its plan | Restored | `pause_in_a_slowed_step` in `tests/simulation/healing.py` draws up to 50 s |
 | L44 | 2b0b7cce | The blame beside a cut spine was expected to fail | Restored | `test_no_healthy_link_is_named_beside_the_cut_one` passes on its own seed. [Other times of the cut](bugs/healthy-links-rated-slow.md#beside-a-cut) were not run again |

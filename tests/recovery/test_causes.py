@@ -70,3 +70,23 @@ def test_a_root_that_is_cut_off_names_itself(tmp_path):
         scene.each("up", range(4))
         scene.fault("cut-link", tail="h0", head="switch")
         assert scene.each("error", range(4)) == [["h0"]] * 4
+
+
+def waits_under_run_for_rank_0_which_dies(rank):
+    def compute(group, _):
+        if not rank.id:
+            time.sleep(1)
+            os.kill(os.getpid(), signal.SIGKILL)
+        group.recv(np.zeros(1), 0)
+
+    def note(error):
+        rank.say("error", [error.kind, "no sign of life" in str(error)])
+        signal.pause()
+
+    timeweave.run(timeweave.State(), compute, print, on_failure=note)
+
+
+def test_a_death_before_a_first_message_is_no_silence_under_run(tmp_path):
+    with star(tmp_path, 3, shaped=False) as scene:
+        scene.launch(waits_under_run_for_rank_0_which_dies)
+        assert scene.each("error", [1, 2]) == [["left", False]] * 2

@@ -7,6 +7,7 @@ import pytest
 from tests.simulation.healing import LongCall
 from tests.simulation.job import Violation, require
 from tests.simulation.luck import with_any_luck
+from tests.simulation.test_deadlines import slow_down
 from tests.simulation.timed import FAULT_S, TimedJob
 
 still_open = partial(pytest.mark.xfail, strict=True, raises=Violation)
@@ -40,3 +41,12 @@ def test_pauses_may_last_27_s_while_a_rank_is_late():
         job.stall(0, at_s, 14)
         job.stall(1, at_s + 13, 13.9)
         require(not job.run(at_s + 35), "the call failed")
+
+
+@still_open(reason="after the restart, all of its data is sent again")
+@with_any_luck
+def test_a_short_call_outlasts_a_port_at_8_percent_and_a_restart():
+    job = LongCall(1)
+    job.at(0, slow_down, 2, 0.08)
+    job.restart(1, job.began_s + 8, 1)
+    require(not job.errors(), "the call failed")

@@ -52,8 +52,9 @@ def test_the_restart_itself_and_a_busy_rank_cost_only_time(busy, leader):
 
 
 @pytest.mark.parametrize("away_s", [0.5, 2, 4.5])
+@pytest.mark.parametrize("with_leader", [False, True])
 @pytest.mark.parametrize("lost", [1, 3], ids=["the restarting host", "another"])
-def test_a_host_that_loses_power_and_is_back_without_its_ranks_is_reported(lost, away_s):
+def test_a_host_that_loses_power_and_is_back_without_ranks_is_reported(lost, with_leader, away_s):
     with staged(4) as stage:
         programs, cluster = waiting_for_a_restart(stage), stage.cluster
         stage.kernel.run(0.5)
@@ -61,6 +62,8 @@ def test_a_host_that_loses_power_and_is_back_without_its_ranks_is_reported(lost,
         victim.freeze()  # with no power, nothing closes their connections
         with patch.object(cluster.term.rendezvous.deaths, "note_closed", lambda *_: None):
             agent.die()
+        if with_leader:
+            cluster.kill_leader()
         cluster.world.after(away_s, cluster.start_agent, agent.host)
         for error in stage.results(programs, within_s=SILENCE_S + 9):
             assert f"rank {lost} on host h{lost} gave no sign of life" in str(error)

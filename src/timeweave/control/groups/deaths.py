@@ -114,8 +114,14 @@ class Deaths:
         if (ended := self._just_ended.get(sign.host)) and self.has_ended(ended, ORPHANS_S):
             self._survived[ended] = None
 
-    def is_connected(self, incarnation: int) -> bool:
-        """So it is not restarting, though it may be frozen or cut off."""
+    def has_agent(self, host: str, incarnation: int) -> bool:
+        """That one, or a later one whose ranks have had time to find it.
+
+        So no restart explains their silence, though the agent may be frozen or cut off.
+        """
+        latest, since_s = self._latest.get(host, (incarnation, inf))
+        if time.monotonic() > since_s + SURVIVORS_S:
+            incarnation = latest
         return incarnation in self._heard and incarnation not in self._orderly
 
     def has_stopped_in_order(self, incarnation: int) -> bool:

@@ -653,8 +653,8 @@ class Rendezvous:
         if time.monotonic() < max(meeting.listening_s, first.first_s) + limit_s:
             return None
         for member in old.members:
-            if member.host in meeting.waiting.hosts and self.deaths.is_connected(
-                member.incarnation
+            if member.host in meeting.waiting.hosts and self.deaths.has_agent(
+                member.host, member.incarnation
             ):
                 ranks = missing.intersection(member.ranks)
                 if self._sightings.silent_s(group, ranks, meeting.is_new) > limit_s:
