@@ -1,10 +1,11 @@
 """Two ranks that each wait for the other, in another group."""
 
+import numpy as np
 import pytest
 
 from tests.client.simulation.kernel import OWNER
 from tests.client.simulation.programs import staged
-from tests.simulation.job import require
+from tests.simulation.job import Violation, require
 from timeweave import CollectiveError
 
 
@@ -63,3 +64,15 @@ def test_a_call_that_something_else_may_make_is_waited_for(maker):
 
     with staged(3) as stage:
         assert stage.results(stage.launch(work, range(3))) == [0, 0, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="only collectives are searched for a ring")
+def test_messages_in_opposite_orders_fail_in_30_s_whatever_the_timeout():
+    def work(group):
+        start_s = stage.kernel.now()
+        with pytest.raises(CollectiveError):
+            group.recv(np.empty(1), 1 - group.rank)
+        return stage.kernel.now() - start_s
+
+    with staged(2) as stage:
+        require(max(stage.results(stage.launch(work, range(2)))) <= 30, "it took the timeout")

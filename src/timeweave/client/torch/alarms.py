@@ -51,6 +51,9 @@ class _Mark(NamedTuple):
     due_s: float
 
 
+_Marks = dict["Runner | None", tuple[_Mark, ...]]  # None stands for the groups not yet made
+
+
 class _Knowledge(NamedTuple):
     """A thread's, as of the last new loss that it saw."""
 
@@ -65,7 +68,7 @@ class Alarms:
     def __init__(self, kin: dict[Runner, str], launch: Group) -> None:
         self._kin, self._identity = kin, launch._identity
         self._unmade = f"{launch_name(launch._request.group)}/"
-        self._marks: dict[Runner | None, _Mark] = {}  # None stands for the groups not yet made
+        self._marks: _Marks = {}
         self._counts: dict[Runner, int] = {}  # of their calls, when the marks were last checked
         self._known: dict[threading.Thread, _Knowledge] = {}
         self._started, self._lock = threading.Lock(), threading.RLock()
@@ -83,9 +86,9 @@ class Alarms:
             with self._lock:
                 self._withdraw()
                 for runner in None, *self._counts:
-                    self._marks.setdefault(runner, _Mark(cause, lost_s, due_s))
-                    if not _lost(cause) <= _lost((old := self._marks[runner]).cause):
-                        self._marks[runner] = _Mark(_both(old.cause, cause), lost_s, old.due_s)
+                    marks = self._marks.get(runner, ())
+                    if all(each.cause != cause for each in marks):
+                        self._marks[runner] = *marks, _Mark(cause, lost_s, due_s)
 
     def see(self, cause: Cause, text: str) -> None:
         """This thread is about to get the error. Inside a backward pass, a future may keep it."""
@@ -97,9 +100,9 @@ class Alarms:
                 self._known[thread] = _Knowledge(lost, time.monotonic(), self._counts)
 
     def loss_in(self, runner: Runner) -> Cause | None:
-        """One that this rank has met since its last call in that group."""
-        mark = self._withdraw().get(runner) if self._marks else None
-        return mark.cause if mark else None
+        """The latest that this rank has met since its last call in that group."""
+        marks = self._withdraw().get(runner) if self._marks else None
+        return marks[-1].cause if marks else None
 
     def _date(self, cause: Cause) -> float:
         """A loss that was only passed on may be as old as the grace."""
@@ -111,7 +114,7 @@ class Alarms:
                 dates_s.append(min(group._channel.fault_s, latest_s))
         return min(dates_s, default=now_s - GRACE_S)
 
-    def _withdraw(self) -> dict[Runner | None, _Mark]:
+    def _withdraw(self) -> _Marks:
         """Returns the marks that are left. A call that a broken group refuses does not count."""
         with self._lock:
             before, self._counts = self._counts, {it: _count(it) for it in self._kin.copy()}
@@ -134,7 +137,8 @@ class Alarms:
 
     def _give(self) -> None:
         own, scopes = self._identity, dict[_Mark, list[str]]()
-        for runner, mark in self._withdraw().items():
+        marks = ((runner, mark) for runner, its in self._withdraw().items() for mark in its)
+        for runner, mark in marks:
             if time.monotonic() < mark.due_s:
                 continue
             if not runner:
@@ -198,11 +202,6 @@ def _channels(work: Work, message: Transfer | None) -> list[Channel]:
 
 def _lost(cause: Cause) -> frozenset[int | str]:
     return frozenset(cause.ranks or cause.hosts)
-
-
-def _both(first: Cause, second: Cause) -> Cause:
-    ranks, hosts = {*first.ranks, *second.ranks}, {*first.hosts, *second.hosts}
-    return Cause(second.kind, tuple(sorted(ranks)), tuple(sorted(hosts)))
 
 
 def _count(runner: Runner) -> int:

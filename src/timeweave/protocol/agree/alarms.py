@@ -8,7 +8,8 @@ from __future__ import annotations
 
 from collections.abc import Mapping
 from functools import partial
-from typing import NamedTuple, Protocol, runtime_checkable
+from itertools import product
+from typing import Protocol, runtime_checkable
 
 from cachetools import TTLCache
 
@@ -34,15 +35,11 @@ class Listener(Protocol):
     def alarmed(self, cause: Cause, age_s: float) -> None: ...
 
 
-class _Loss(NamedTuple):
-    cause: Cause
-    date_s: float
-
-
 class Alarms:
     def __init__(self, site: Site, groups: Mapping[int, Group]) -> None:
         self._site, self._groups, self._now = site, groups, site.world.now
-        self._given: TTLCache[tuple[str, int], _Loss] = TTLCache(MOST_KEPT, LASTS_S, self._now)
+        self._given: TTLCache[tuple[str, int], dict[Cause, float]]  # dates, by scope and rank
+        self._given = TTLCache(MOST_KEPT, LASTS_S, self._now)
         self._asked: TTLCache[int, tuple[Summons, tuple[int, ...]]]  # by group, with who is absent
         self._asked = TTLCache(limits.REMEMBERED_GROUPS, 2 * limits.SUMMONS_S, self._now)
         self._passed: TTLCache[tuple[int, Cause], None]
@@ -50,9 +47,10 @@ class Alarms:
 
     def give(self, scopes: tuple[str, ...], rank: int, cause: Cause, age_s: float) -> None:
         """As in `ipc.GiveAlarm`."""
-        is_new = any((scope, rank) not in self._given for scope in scopes)
+        is_new = any(cause not in self._given.get((scope, rank), {}) for scope in scopes)
         for scope in scopes:
-            self._given[scope, rank] = _Loss(cause, self._now() - age_s)
+            dates_s = self._given[scope, rank] = self._given.get((scope, rank), {})
+            dates_s[cause] = self._now() - age_s
         for group in list(self._asked) if is_new else ():
             if asked := self._asked.get(group):
                 self._answer(*asked)
@@ -65,10 +63,10 @@ class Alarms:
     def _answer(self, summons: Summons, absent: tuple[int, ...]) -> None:
         group, launch = self._groups.get(summons.group), summons.launch.rpartition("/")[2]
         name = summons.family or (group.context.roster.membership.group if group else "")
-        given = (
-            self._given.get((scope, rank)) for scope in (name, f"{launch}/") for rank in absent
-        )
-        for cause, date_s in dict(filter(None, given)).items():
+        dates_s: dict[Cause, float] = {}
+        for key in product((name, f"{launch}/"), absent):
+            dates_s |= self._given.get(key, {})
+        for cause, date_s in dates_s.items():
             alarm = Alarm(summons.group, cause, self._now() - date_s)
             if summons.way_back:
                 self._site.post(summons.way_back, alarm)
