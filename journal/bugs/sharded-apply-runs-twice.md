@@ -8,4 +8,8 @@ Found by a tester, a model that had written none of the code.
 
 **Fix.** None; this is open. The first try leaves no trace in the state, so only effects outside it repeat. Three other ways were thought through, and each is worse. Computing the step again and applying it only on the spare mixes two tries, unless `compute` is deterministic. Copying the update before the commit needs it to be data, but `apply` may read any closure, and a `Job` has no update. Copying before `apply` returns moves the window, and does not close it.
 
+Two ways were later tried in simulation: holding `apply` until the copy exists, and a second commit that confirms the new shard's copy. Each still repeated the step.
+
+No protocol can make the lost rank's `apply` run only once. The survivors see the same whether its host died just before `apply`, or just after it and before sending a byte. In the first case `apply` must run for that shard, so it runs again in the second. Only the survivors' repeat could be spared, by copying the update, and that would give a wrong shard wherever `apply` reads what `compute` left in a variable.
+
 **Test.** `test_no_step_of_a_sharded_job_is_applied_twice` in `tests/client/simulation/test_custody.py`.

@@ -13,6 +13,7 @@ from timeweave.control.groups import rendezvous as module
 from timeweave.control.groups.rendezvous import Rendezvous
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.errors import InputError
+from timeweave.model.cause import Cause
 from timeweave.remote.rendezvous import Answer, Holding, Join
 
 _tickets = itertools.count()
@@ -95,6 +96,21 @@ def test_one_that_reforms_pass_over_is_offered_ever_less_often():
             offers.append(now_s)
             waiting.note_reform(record, [outsider], now_s)
     assert offers == [0, 6, 17, 38, 79, 140]
+
+
+@pytest.mark.parametrize(("has_stepped", "times"), [(True, [0]), (False, [0, 6, 17])])
+def test_so_is_one_that_keeps_failing_the_steps_of_a_job_that_can_do_without_it(has_stepped, times):
+    record = generations.decide(None, [request(rank) for rank in range(3)])
+    record = generations.decide(record, [request(0, 0), request(1, 0)], quiet_s=9)
+    record = msgspec.structs.replace(record, entered={2: 1})
+    waiting, offers = replacements.Replacements(), []
+    outsider = request(2, 0, cause=Cause("slow", (2,), ("h2",)))
+    for now_s in range(200):
+        waiting.offer(record, [outsider], now_s)
+        if waiting.ranks_for(request(0, 1, has_stepped=has_stepped)):
+            offers.append(now_s)
+            waiting.note_reform(record, [outsider], now_s)
+    assert offers[:3] == times
 
 
 @in_event_loop

@@ -157,7 +157,19 @@ def test_a_spare_outlasts_a_long_rest_after_the_first_run():
         assert not job.scripts[3].ended
 
 
-def test_but_it_joins_the_members_in_a_plain_group_after_their_last_run():
+@pytest.mark.xfail(strict=True, reason="a late rank must hear of its job's end within 30 s")
+def test_a_replacement_outlasts_a_long_rest_after_the_first_run():
+    with staged(4) as stage:
+        job = Phases(stage, "replicated", between=lambda state: stage.sleep(40 * (state.rank >= 0)))
+        job.reach(STEPS)
+        stage.kernel.run(2)
+        job.scripts[1].die()
+        job.start(1)
+        job.reach(STEPS + 2)
+        assert not job.scripts[1].ended
+
+
+def test_a_spare_joins_the_members_in_a_plain_group_after_their_last_run():
     def main(rank):
         given = keywords(stage.cluster, rank, 3, rank)
         with contextlib.suppress(timeweave.JobEnded):
