@@ -9,3 +9,5 @@ Found by a tester, a model that had written none of the code. A model then told 
 **Test.** `test_every_error_names_the_lost_host_within_30_s` in `tests/client/simulation/test_hearsay.py`. The model of the agents gave no causes, so it had to learn them first.
 
 **Left.** Beside an agent's restart, a few errors have the kind `other` and no host, and one story in 480 named only the healthy rank that had left. So does an exit that skips `atexit`.
+
+**A first try caused two bugs,** which another tester found. It aborted every group at exit, and so failed a call in the program's own exit handler. Now the agent only keeps the words for when the connection ends. And it passed on an error that had been handled long before. Now any later call ends that. `test_an_error_that_was_handled_neither_fails_nor_explains_later_calls` shows both.

@@ -11,3 +11,5 @@ A model found it in simulated stories. After a loss, rank 1 went to `reform()`, 
 **Cost.** A call fails if it has waited 5 s for another thread of a process that is reforming the parent.
 
 **Left.** A receive from any rank of a subgroup is not covered. Nor is a rank whose agent is restarting: the reform goes on without it, and it waits until the others close the subgroup.
+
+**A first try** took a poll of a send for a blocked thread. A tester found that: `test_nor_is_a_rank_stuck_that_has_only_polled_its_send`.

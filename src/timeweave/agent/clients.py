@@ -89,6 +89,7 @@ class Connection:
         self._memory = SharedMemory()
         self._member: Group | None = None
         self._next_step = 0
+        self._last_words: ipc.LastWords | None = None
         self._errand: asyncio.Task[None] | None = None  # the loop keeps no task alive
         sock.setblocking(False)
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, ANSWERS_BYTES)
@@ -240,8 +241,9 @@ class Connection:
             self._stranger_timer.cancel()
             self._stop_sounding()
             if self._member:
-                reason = reason[: ipc.MAX_REASON_LENGTH]
-                self._member.leave(self, reason, self._told_to_resume, departure=departure)
+                told = (departure and self._last_words) or ipc.LastWords(reason, Cause())
+                reason, cause = told.reason[: ipc.MAX_REASON_LENGTH], self._passed_on(told.cause)
+                self._member.leave(self, reason, self._told_to_resume, (), departure, cause)
             self._let_go()
             if self._member and self.membership and not self.has_stepped:
                 self._door.reporter.note_unused(self.membership, self.ranks)
@@ -373,6 +375,8 @@ class Connection:
                 if not message.resumable:
                     self.departed = True
                     self._let_go()
+            case ipc.LastWords():
+                self._last_words = message
             case ipc.EndMessages():
                 if refusal := foreign(self._owner, message.family):
                     raise InputError(refusal)

@@ -144,6 +144,13 @@ class Abort(msgspec.Struct, tag=True):
     cause: Cause | None = None  # of the failure that it passes on
 
 
+class LastWords(msgspec.Struct, tag=True):
+    """What to tell the other ranks, should this connection end with no Abort."""
+
+    reason: str
+    cause: Cause
+
+
 class EndMessages(msgspec.Struct, tag=True):
     """These ranks will make no more routes of this family. Whoever waits in one is told why."""
 
@@ -230,6 +237,7 @@ ToAgent = (
     | Unshare
     | Call
     | Abort
+    | LastWords
     | EndMessages
     | GiveAlarm
     | GetReady

@@ -367,19 +367,15 @@ class Channel:
         self._wishes.closed = True
         if not self._wishes.reason:
             self._wishes.departure = Departure.EXITED
-            self.say_why_leaving()
+            why, cause = self.ledger.met.why_leaving
+            if why and not self.failure:
+                self._wishes.cause, words = cause, shorten(f"it has left{why}")
+                self.agent.offer(ipc.Abort(words, False, (), Departure.EXITED, cause))
         self._bell.ring()
         self._hang_up(f"{self.seat.who} has left the group{self.ledger.met.why_leaving[0]}")
         self._wait_for_end()
         if self.phase is BROKEN:
             self.agent.close()
-
-    def say_why_leaving(self) -> None:
-        """If that is an error in another group. It ends this one."""
-        why, cause = self.ledger.met.why_leaving
-        if why and not self.failure:
-            self._wishes.cause, words = cause, shorten(f"it has left{why}")
-            self.agent.offer(ipc.Abort(words, False, (), Departure.EXITED, cause))
 
     def _is_broken(self) -> bool:
         return self.phase is BROKEN

@@ -105,6 +105,7 @@ class ErrorsMet:
         self._lineage, self.name, self.is_over = lineage, lineage[-1], False
         self._raised: set[tuple[int, float]] = set()
         self.failure, self.cause = "", Cause()  # why the generation has ended
+        self._is_fresh = False  # no call has begun, in any group, since an error here was met
         self._reformed = -1  # when it did, in the order of the errors
 
     @property
@@ -130,11 +131,12 @@ class ErrorsMet:
         for each in reversed(self.errors.copy()):
             if (failed := each.source).failure and failed._reformed < 0:
                 words = f", after this error: {without_numbers(failed.failure)}"
-                return words, None if each.past else failed.cause.to_pass_on()
+                return words, failed.cause.to_pass_on() if failed._is_fresh else None
         return "", None
 
     def note(self, way: Way, book: Book, number: float, is_refusal: bool = False) -> None:
         entry, thread = Entry(book, number, next(_order)), threading.get_ident()
+        self._is_fresh = True
         if has_raised := way < Way.POLLED:
             self._raised.add((id(book), number))
         if not self.is_over:
@@ -161,6 +163,7 @@ class ErrorsMet:
         self._forget_earlier_generations()
         self._drop(is_done)
         for each, entry in self.errors.copy().items():
+            each.source._is_fresh = False
             is_ahead = each.asker == self.name and not (each.is_own or each.past)
             if is_ahead and (each.thread == thread or not each.has_raised):
                 self.errors[each._replace(past=entry.order)] = entry._replace(is_past=True)

@@ -65,6 +65,7 @@ from timeweave.remote.rendezvous import (
     family_of,
     lineage,
     name_stem,
+    shorten,
     subgroup_stem,
 )
 
@@ -762,10 +763,10 @@ class Group:
 
     def _say_why_leaving(self) -> None:
         self._channel.check_process()
-        self._pairs.say_why_leaving()
-        for subgroup in self._subgroups:
-            subgroup._say_why_leaving()
-        self._channel.say_why_leaving()
+        why, cause = self._channel.ledger.met.why_leaving
+        if cause:
+            for each in self._channel, *self._channels_below():
+                each.agent.offer(ipc.LastWords(shorten(f"has left{why}"), cause))
 
     def _abandon(self, reason: str, cause: Cause | None = None) -> Iterator[Channel]:
         """Yields those that it has begun to abort."""

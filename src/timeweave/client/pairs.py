@@ -226,23 +226,14 @@ class Pairs:
         """Transfers that are still open fail, since nobody may ever answer them."""
         self._follow_group()
         self._was_cancelled |= not (self._was_ended or self.failure or self._met_failure)
-        self._end_all("the group is closed", self._farewell(Departure.FINISHED))
+        why, cause = self.met.why_leaving
+        farewell = Failure(shorten(FAREWELL + why), (), Departure.FINISHED, cause)
+        self._end_all("the group is closed", farewell)
         self._drain()
         if self._was_cancelled:  # as a receive that only listens is, whose array the next may use
             self.hazards.forget_transfers(self._channel)
         self._closed, self._channel.on_failure, self._channel.on_resumed = True, None, None
         self._errands.put(None)
-
-    def say_why_leaving(self) -> None:
-        """As the process exits with no close, if that is after an error."""
-        if not self.failure and (told := self._farewell(Departure.EXITED)).cause:
-            self._tell_agent(told)
-            for route in self._routes.copy().values():
-                route.begin_end(told)
-
-    def _farewell(self, departure: Departure) -> Failure:
-        why, cause = self.met.why_leaving
-        return Failure(shorten(FAREWELL + why), (), departure, cause)
 
     def disuse(self) -> None:
         """For a route's own group, whose end its agent need not remember."""
@@ -441,16 +432,19 @@ class Pairs:
                 cause = gone.cause
         if waited_since_s is not None and not reason:
             transfer.is_awaited, patience_s = True, max(timeout_s, LEAST_TIMEOUT_S)
-            peer = transfer.peer
-            if peer is not None and (route := self._routes.get((peer, transfer.incoming))):
-                channel = route.group._channel
-                self.group._family.standstill.note(channel, channel.ledger.numbered, waited_since_s)
             late = [each.is_late(waited_since_s, patience_s) for each in self._serving(transfer)]
             if all(late) and now > waited_since_s + patience_s:
                 reason = f"late: the {transfer} was not answered within {timeout_s:g} s"
                 cause = self._blame("late", transfer.peer)
         if reason:
             self._hand_over(lambda: self._fail_if_open(transfer, Failure(reason, cause=cause)))
+
+    def note_blocked(self, transfer: Transfer, since_s: float) -> None:
+        """The calling thread will do nothing else until that has ended."""
+        peer = transfer.peer
+        if peer is not None and (route := self._routes.get((peer, transfer.incoming))):
+            channel = route.group._channel
+            self.group._family.standstill.note(channel, channel.ledger.numbered, since_s)
 
     def _blame(self, kind: Kind, peer: int | None) -> Cause:
         return (

@@ -140,6 +140,7 @@ class Transfer(Notifier):
     def _await_end(self) -> None:
         since_s = time.monotonic()
         while not self._bell.until(lambda: self.outcome is not None, CHECK_S):
+            self._pairs.note_blocked(self, since_s)
             self.check(since_s)
 
     def check(self, waited_since_s: float) -> None:

@@ -97,3 +97,46 @@ def test_a_subgroup_outlasts_a_rank_that_reforms_the_parent_if_nothing_is_stuck(
 
     with staged(3) as stage:
         assert stage.results(stage.launch(work, range(3))) == [True] * 3
+
+
+def test_nor_is_a_rank_stuck_that_has_only_polled_its_send():
+    def work(group):
+        subgroup = group.subgroup(range(2))
+        there_and_back(subgroup)
+        if group.rank:
+            group.reform()
+            return bool(subgroup.recv(np.zeros(1), 0))
+        sending = subgroup.isend(np.zeros(1), 1)
+        stage.sleep(0.1)
+        sending.done()
+        stage.sleep(12)
+        group.reform()
+        return bool(sending.wait())
+
+    with staged(2) as stage:
+        assert stage.results(stage.launch(work, range(2))) == [True] * 2
+
+
+@pytest.mark.parametrize("then", ["an exit handler calls", "another rank exits"])
+def test_an_error_that_was_handled_neither_fails_nor_explains_later_calls(then):
+    def work(group):
+        first, second = group.subgroup(range(3)), group.subgroup(range(3))
+        if group.rank == 2:
+            first.abort()
+        with pytest.raises(CollectiveError):
+            first.barrier()
+        if then == "an exit handler calls":
+            group._say_why_leaving()
+            return bool(group.barrier())
+        second.barrier()
+        if group.rank == 1:
+            group._say_why_leaving()
+            stage.cluster.world.after(0.05, programs[1].die)
+            return True
+        with pytest.raises(CollectiveError) as caught:
+            second.barrier()
+        return caught.value.hosts == ("h1",)
+
+    with staged(3) as stage:
+        programs = stage.launch(work, range(3))
+        assert stage.results(programs) == [True] * 3
