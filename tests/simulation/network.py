@@ -12,6 +12,7 @@ from random import Random
 
 from timeweave.model.routes import Route
 from timeweave.model.topology import Topology
+from timeweave.protocol.agree.messages import Probe
 from timeweave.protocol.datagrams import SAFE_BYTES, unseal
 from timeweave.protocol.fabric import TCP_IP_BYTES, Fabric
 from timeweave.protocol.node import Node, decode
@@ -218,9 +219,12 @@ class Connection:
     def _on_syn(self) -> None:
         if self._far or not self.open:
             return
-        if not self.target.node:
+        if self.target.node:
+            self._accept()
+        else:
             self.close(errno.ECONNREFUSED)
-            return
+
+    def _accept(self) -> None:
         back = Pipe(self, self.back, self.near.receive, False)
         self._far = End(self, self.target, self._far_name, back)
         self.target.post(self._far.attach, self.target.node)
@@ -233,6 +237,22 @@ class Connection:
             self.close(errno.ECONNRESET)
         else:
             self._far.receive(data)
+
+
+class Trial(Connection):
+    """One that no pump gets. It only shows that its target listens."""
+
+    def __init__(self, source: Host, lane: bytes, accepted: Callable[[], None]) -> None:
+        self.network, self.route = source.network, source.datagram_route(lane)
+        self.target = self.network.hosts[self.network.fabric.table.head[self.route[-1]]]
+        self.open, self._far, self._tell = True, None, partial(source.post, accepted, source.node)
+        self._send_syn(1.0)
+
+    def close(self, cause: int) -> None:
+        self.open = False
+
+    def _accept(self) -> None:
+        self.network.carry(tuple(link ^ 1 for link in reversed(self.route)), 60, self._tell)
 
 
 class Host:
@@ -356,7 +376,8 @@ class Host:
         network = self.network
         route = self.datagram_route(lane)
         self.datagrams_sent += 1
-        assert len(data) <= SAFE_BYTES, "a port with a small MTU would drop it"
+        fits = len(data) <= SAFE_BYTES or type(decode(unseal(data, KEY)[1])) is Probe
+        assert fits and len(data) < MTU, "a port with a small MTU would drop it"
         if network.drops and network.drops(self, decode(unseal(data, KEY)[1]), route):
             return
         target = network.hosts[network.fabric.table.head[route[-1]]]
@@ -398,6 +419,9 @@ class Host:
         network, route = self.network, self.network.route(lane)
         there_and_back = (*route, *(link ^ 1 for link in reversed(route)))
         network.carry(there_and_back, 60, partial(self.post, works, self.node))
+
+    def accepts(self, lane, accepted) -> None:
+        Trial(self, lane, accepted)
 
     def report_links(self, report) -> None:
         self.network.controller.report_links(self, report)

@@ -27,7 +27,6 @@ def test_a_call_that_keeps_to_its_limit_behind_one_finishes(seed):
     run_crawling(seed)
 
 
-@still_open("probes are small, so a host that gets no large packet seems only to starve")
 def test_a_harmless_slowing_hides_no_later_cut():
     job = LongCall(6)
     job.at(0, slow_down, 2, 0.08)

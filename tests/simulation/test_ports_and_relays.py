@@ -84,7 +84,6 @@ def test_the_first_beats_through_a_returning_relay_do_not_end_its_excuse(seed):
     assert not any(finish(job))
 
 
-@pytest.mark.xfail(strict=True, reason="a paused host returns no scout, so the refusal decides")
 def test_a_paused_host_is_not_called_dead_for_a_port_that_rejects_connections(monkeypatch):
     accept = Connection._on_syn
 

@@ -21,6 +21,7 @@ from timeweave.agent.ecmp.messages import PREFIX as STEERING_PREFIX
 from timeweave.agent.errands import Errands
 from timeweave.agent.line import Line
 from timeweave.agent.packets import Packets
+from timeweave.agent.sockets import accepts
 from timeweave.agent.threads import crew
 from timeweave.agent.thrift import give_back_forever
 from timeweave.agent.transport import Transport
@@ -46,7 +47,7 @@ class RealWorld:
         self.now = time.monotonic
         self.datagrams = packets.send
         self.redial, self.test_lane = dialer.redial, dialer.test
-        self.ignores_ports = dialer.ignores_ports
+        self.ignores_ports, self.accepts = dialer.ignores_ports, accepts
         self.blind_share, self.hold_routes = dialer.blind_share, dialer.hold_routes
         self.fetch_slice, self.follow = errands.fetch_slice, errands.follow
         self.report_links, self.reach = errands.report_links, errands.reach

@@ -7,6 +7,7 @@ import logging
 import socket
 import struct
 from collections.abc import Callable
+from contextlib import suppress
 from hashlib import blake2b
 from hmac import compare_digest
 
@@ -69,6 +70,21 @@ def dial(lane: Lane, origin: tuple[str, int] | None = None) -> socket.socket:
         sock.close()
         raise
     return sock
+
+
+def accepts(lane: Lane, accepted: Callable[[], None]) -> None:
+    """Call back if something listens at the lane's end. The kernel gives up after STUCK_MS."""
+    loop = asyncio.get_running_loop()
+
+    def settle(sock: socket.socket) -> None:
+        with sock:
+            loop.remove_writer(sock.fileno())
+            if not sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+                accepted()
+
+    with suppress(OSError):
+        sock = dial(lane)
+        loop.add_writer(sock.fileno(), settle, sock)
 
 
 def accept_forever(listener: socket.socket, serve: Callable[[socket.socket], object]) -> None:

@@ -146,9 +146,11 @@ class Scouts:
             self._trace = trace
             self._go_on(trace)
 
-    def send(self, out: Path) -> None:
+    def send(self, out: Path) -> Scout | None:
         fabric, salt, serial = self._fabric, *(self._random.getrandbits(n) for n in (16, 48))
-        if back := fabric.retrace(out, {}, salt):
-            self._out[serial] = Proof(out, back, salt, self._world.now())
-            way = fabric.way(out, salt) + fabric.way(back, salt)
-            self._post(way, Scout(fabric.topology.wiring, serial))
+        if not (back := fabric.retrace(out, {}, salt)):
+            return None
+        self._out[serial] = Proof(out, back, salt, self._world.now())
+        scout = Scout(fabric.topology.wiring, serial)
+        self._post(fabric.way(out, salt) + fabric.way(back, salt), scout)
+        return scout

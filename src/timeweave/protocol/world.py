@@ -46,6 +46,9 @@ class World(Protocol):
     def test_lane(self, lane: Lane, works: Callable[[], None]) -> None:
         """Connect a lane on which switches hash afresh, and call back if that succeeds."""
 
+    def accepts(self, lane: Lane, accepted: Callable[[], None]) -> None:
+        """Call back if a connection along the lane is accepted. It is closed unused."""
+
     def reach(self, membership: Membership, done: Callable[[], object]) -> None:
         """Call `done` once every member can be addressed, if that can be brought about."""
 

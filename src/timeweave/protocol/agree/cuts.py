@@ -1,24 +1,58 @@
 """Tells a peer that is cut off from one whose connection only starves at a full queue.
 
 Neither acknowledges a frame. But TCP backs off for many seconds, while datagrams that keep coming
-soon find room in the queue. So a host whose slow step has been spared sends itself probes, out and
-back along the paths of its unanswered frames. A peer is cut off for as long as none returns.
+soon find room in the queue. So a host whose step is slow sends itself probes, out and back along
+the paths of its unanswered frames. A connection starves only if they return, and all late. If they
+are lost or return at once, or if only the small ones return, something else stops the frames.
 
-One that returns late shows the queue. Resends and copies would keep that full, and each dropped
-connection would lose what it had sent of a frame, so the peer's frames are then left to TCP.
+Resends and copies would keep a long queue full, and each dropped connection would lose what it had
+sent of a frame, so in a spared step the peer's frames are then left to TCP.
 """
 
 from __future__ import annotations
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Mapping
+from dataclasses import dataclass
 from math import inf
 
+from timeweave.protocol import datagrams
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.messages import Probe
 from timeweave.protocol.exchange.experts.instalments import AnyStep
+from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness import timing
+from timeweave.pump.tables import LANE_BYTES
+
+UDP_IP_BYTES = 28
+PROMPT_S = 0.1  # a queue that delays a probe by less starves no connection
+PROBED_PEERS = 2  # at a time
+LARGE_GAP_S = 1.25  # the least between two large probes
+LOSS_S, LARGE_LOSS_S = 1.0, 3.0  # of deafness, that each probe in vain is evidence for
+LARGE_AFTER_S = 6.0  # they take much of a slow link, and most connections have their turn sooner
+
+
+@dataclass
+class _Tries:
+    """Those in a row that have not explained a peer's deafness."""
+
+    since_s: float = -inf
+    count: int = 0
+
+    def cut_s(self, deaf_s: float, now: float, each_s: float) -> float:
+        for_s = min(deaf_s, now - self.since_s)
+        is_shown = timing.WARN_S < min(for_s, limits.DEAF_S) <= self.count * each_s
+        return for_s if is_shown else 0.0
+
+
+class _Deaf:
+    def __init__(self) -> None:
+        self.small, self.large = _Tries(), _Tries()
+        self.prompt_s = -inf  # when the latest probe that met no queue was due
+        self.queued_s = -inf  # when the latest returned, if it had met a long one
+        self.has_room = False  # a small one has returned since the last large one left
+        self.large_s = -inf  # when that was
 
 
 class Cuts:
@@ -26,44 +60,73 @@ class Cuts:
 
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._reached_s: dict[int, float] = {}  # when the latest probe that returned was sent
-        self._unanswered: Counter[int] = Counter()
-        self._queued_s: dict[int, float] = {}  # when it returned, if it had met a long queue
+        self._deaf: defaultdict[int, _Deaf] = defaultdict(_Deaf)
         self._next_s = -inf
 
     def on_probe(self, probe: Probe, arrived_s: float) -> None:
-        self._reached_s[probe.peer] = max(self._reached_s.get(probe.peer, -inf), probe.sent_s)
-        is_queued = arrived_s > probe.sent_s + limits.QUEUED_S
-        self._queued_s[probe.peer] = arrived_s if is_queued else -inf
-        del self._unanswered[probe.peer]
+        deaf, due_s = self._deaf[probe.peer], probe.due_s
+        if probe.padding:
+            deaf.large = _Tries(max(deaf.large.since_s, due_s))
+            return
+        deaf.queued_s = arrived_s if arrived_s > due_s + limits.QUEUED_S else -inf
+        deaf.has_room = True
+        if arrived_s < due_s + PROMPT_S:
+            deaf.prompt_s = due_s
+        elif due_s > deaf.prompt_s + limits.PAUSE_S:
+            deaf.small = _Tries(max(deaf.small.since_s, due_s))
 
     def among(self, step: AnyStep, deaf_s: Mapping[int, float], now: float) -> dict[int, float]:
         """For how long each of these deaf peers has been cut off, if that is known."""
-        unproven_s = {
-            peer: min(for_s, now - self._reached_s.get(peer, -inf))
+        deaf = self._deaf = defaultdict(_Deaf, {peer: self._deaf[peer] for peer in deaf_s})
+        unproven_s = {p: min(for_s, now - deaf[p].small.since_s) for p, for_s in deaf_s.items()}
+        doubted = [
+            peer
             for peer, for_s in deaf_s.items()
-        }
-        doubted = [peer for peer, for_s in unproven_s.items() if for_s > timing.WARN_S]
-        self._unanswered = Counter({peer: self._unanswered[peer] for peer in doubted})
-        if now >= self._next_s:
+            if unproven_s[peer] > timing.WARN_S or self._wants_large(peer, for_s, now)
+        ]
+        if doubted and now >= self._next_s:
             self._next_s = now
-            for peer in sorted(doubted, key=unproven_s.__getitem__)[-limits.PROBED_PEERS :]:
-                self._probe(step, peer, now)
+            for peer in sorted(doubted, key=unproven_s.__getitem__)[-PROBED_PEERS:]:
+                self._probe(step, peer, now, self._wants_large(peer, deaf_s[peer], now))
             self._next_s = max(self._next_s, now + 1.5 * limits.WATCH_S)  # every other look
-        queued = (p for p in deaf_s if now < self._queued_s.get(p, -inf) + timing.TOO_OLD_S)
-        self._context.site.steer.suspend_repairs(
-            [self._context.roster.hosts[peer] for peer in queued]
-        )
-        return {p: unproven_s[p] for p in doubted if self._unanswered[p] >= limits.LOST_PROBES}
+        cut_s = {
+            p: max(deaf[p].small.cut_s(s, now, LOSS_S), deaf[p].large.cut_s(s, now, LARGE_LOSS_S))
+            for p, s in deaf_s.items()
+        }
+        return {peer: for_s for peer, for_s in cut_s.items() if for_s}
 
-    def _probe(self, step: AnyStep, peer: int, now: float) -> None:
-        site, roster = self._context.site, self._context.roster
+    def spare_queues(self, now: float) -> None:
+        hosts = self._context.roster.hosts
+        queued = (p for p, deaf in self._deaf.items() if now < deaf.queued_s + timing.TOO_OLD_S)
+        self._context.site.steer.suspend_repairs([hosts[peer] for peer in queued])
+
+    def _wants_large(self, peer: int, deaf_s: float, now: float) -> bool:
+        return min(deaf_s, now - self._deaf[peer].large.since_s) > LARGE_AFTER_S
+
+    def _probe(self, step: AnyStep, peer: int, now: float, wants_large: bool) -> None:
+        site, roster, deaf = self._context.site, self._context.roster, self._deaf[peer]
         fabric, salt = site.fabrics[step.summary.wiring], next(site.serials)
         if not (paths := step.unanswered_paths(peer)):
             return
-        out = paths[self._unanswered[peer] % len(paths)]
-        if back := fabric.retrace(out, {}, salt):
-            site.post(fabric.way(out, salt) + fabric.way(back, salt), Probe(roster.id, peer, now))
-            self._unanswered[peer] += 1
-            rate = timing.QUESTIONS_SHARE * fabric.describe(out).rate_bytes_per_s
-            self._next_s += len(roster.hosts) * timing.QUESTION_BYTES / rate
+        out = paths[deaf.small.count % len(paths)]
+        if not (back := fabric.retrace(out, {}, salt)):
+            return
+        way, there = fabric.way(out, salt) + fabric.way(back, salt), fabric.describe(out)
+        site.post(way, probe := Probe(roster.id, peer, now + there.round_trip_s))
+        deaf.small.count += 1
+        rate = timing.QUESTIONS_SHARE * there.rate_bytes_per_s
+        self._next_s += len(roster.hosts) * timing.QUESTION_BYTES / rate
+        if wants_large and deaf.has_room and now > deaf.large_s + LARGE_GAP_S:
+            site.pass_on(way, _padded(probe, way, fabric.mtu))
+            deaf.has_room, deaf.large_s = False, now
+            deaf.large.count += 1
+
+
+def _padded(probe: Probe, way: Way, mtu: int) -> bytes:
+    """The body of a datagram that fills a packet, as frames do."""
+
+    def body(padding: int) -> bytes:
+        return datagrams.encode(Probe(probe.group, probe.peer, probe.due_s, bytes(padding)))
+
+    rest = len(datagrams.seal(way[LANE_BYTES:], body(mtu), b"")) - mtu + UDP_IP_BYTES
+    return body(max(min(mtu, datagrams.MAX_DATAGRAM_BYTES) - rest, 1))

@@ -30,7 +30,7 @@ HIDING_S = 8.0  # for which hosts on healthy links are taken to hide a slow one
 TRIAL_S = 8.0  # that a trouble gets at least, to show that it passes
 QUEUED_S = 1.5  # a round trip that shows a long queue, which then explains silences
 PAUSE_S = 2.0  # a host that has not been heard for so long may be paused
-LOST_PROBES, PROBED_PEERS = 24, 2  # in a row, which no full queue explains; and of those at a time
+PROBED_S = 12.0  # after a step has slowed, so that a cut is known by when it may be spared
 STEP_LIMIT_S, STEP_LIMIT_RATIO = 30.0, 20  # a step trickles if it is set to pass both
 SHORT_CALL_S = STEP_LIMIT_S / STEP_LIMIT_RATIO  # the client ends a call that is planned for less
 

@@ -25,7 +25,7 @@ from timeweave.protocol.exchange.exchange import Exchange
 from timeweave.protocol.exchange.experts.instalments import AnyStep
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.peers import Peer
-from timeweave.protocol.liveness.trouble import SILENT, SLOW, Trouble, unless_starving, worst
+from timeweave.protocol.liveness.trouble import SILENT, Trouble, unless_starving, worst
 from timeweave.remote.rendezvous import name_ranks
 
 
@@ -267,10 +267,14 @@ class Lookout:
         roster, moved_s = self._roster, now - self.moving_s
         if not self.step or moved_s < timing.WARN_S:
             return None
-        if not (silent_s := self.step.deaf_peers(timing.WARN_S)):
+        silent_s = self.step.deaf_peers(timing.WARN_S)
+        is_probed = self._is_spared or now > self._date_s + limits.PROBED_S
+        cut_s = self.cuts.among(self.step, silent_s if is_probed else {}, now)
+        if not silent_s:
             return None
-        cut_s = self.cuts.among(self.step, silent_s, now) if self._is_spared else {}
-        silent_s = cut_s or silent_s
+        if self._is_spared:
+            self.cuts.spare_queues(now)
+            silent_s = cut_s or silent_s
         longest_s = min(max(silent_s.values()), moved_s)
         deaf = [peer for peer, for_s in silent_s.items() if for_s > longest_s - timing.WARN_S]
         reason = (
@@ -280,5 +284,5 @@ class Lookout:
         )
         # If it reaches few or none, the fault is more likely its own.
         blamed = deaf[0] if len(deaf) == 1 else roster.me
-        cause = SILENT if cut_s else SLOW
-        return Trouble(now - longest_s, limits.DEAF_S, reason, (roster.hosts[blamed],), cause=cause)
+        hosts, is_cut = (roster.hosts[blamed],), max(cut_s.values(), default=0) >= longest_s
+        return Trouble(now - longest_s, limits.DEAF_S, reason, hosts, is_cut=is_cut)

@@ -168,7 +168,8 @@ class Probe(Datagram, tag=31):
 
     group: int
     peer: int  # its position
-    sent_s: float
+    due_s: float  # back, if it meets no queue
+    padding: bytes = b""
 
 
 class Summons(Datagram, tag=5):

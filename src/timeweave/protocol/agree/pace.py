@@ -7,6 +7,7 @@ HIDING_S behind, since hosts on healthy links hide a slow one until they are don
 A step that is set to pass its limit is a trouble of that date, which each host then times by
 itself. A call that has no such trouble after SPARED_S could only fail late, so it is *spared*: it
 has many times its limit, and as long as it moves, a connection that starves will have its turn.
+If it slows again, that is a new fault, and gives it a new date.
 """
 
 from __future__ import annotations
@@ -93,7 +94,11 @@ class Pace:
             elif step.stage is not Stage.CALLING:
                 self._kept_until_s = inf
             self._trickle = Trickle(step.stage_s) if is_moving else None
+        elif self.is_spared and self._trickle.has_slowed_again:
+            self.date_s = now - limits.HIDING_S
         is_late = now > self.date_s + limits.SPARED_S and not self._trouble
+        if deafness and not self.is_spared and self._standstill(now, hearing[1]):
+            is_late = False  # nobody could have told it that this is a cut
         self.is_spared = is_late or self._was_spared
         if not (trickle := self._trickle):
             reason = "too slow: the step was held up before an agent's restart, and still is"
@@ -119,7 +124,10 @@ class Pace:
         if is_well:
             self._trouble = None
         elif not self.is_spared:
-            is_deaf = deafness and trickle.moved_s(deafness.since_s) >= limits.TRIAL_S
+            # A pause may have taken the time for its trial, and must not get it spared.
+            is_old = deafness and now > deafness.since_s + limits.LAST_SLOWNESS_S
+            trial_s = timing.WARN_S if is_old else limits.TRIAL_S
+            is_deaf = deafness and trickle.moved_s(deafness.since_s) >= trial_s
             trickling = self._trouble = worst(
                 [
                     self._in_time(trickling, limits.TRIAL_S),
@@ -135,13 +143,14 @@ class Pace:
         elif trickling:
             reason = step.too_slow(max(trickling.due_s, now), planned_s, slow_links)
             trickling = replace(trickling, reason=reason)
-        standstill = None
-        if now > trickle.still_since_s + limits.LAST_SLOWNESS_S and not hearing[1]:
-            standstill = Trouble(
-                trickle.still_since_s, limits.ROOT_GIVES_UP_S, STANDSTILL, cause=SILENT
-            )
         deafness = unless_starving(deafness) if self.is_spared else deafness
-        return worst([trickling, deafness, standstill])
+        return worst([trickling, deafness, self._standstill(now, hearing[1])])
+
+    def _standstill(self, now: float, is_queued: bool) -> Trouble | None:
+        since_s = self._trickle.still_since_s if self._trickle else inf
+        if is_queued or now <= since_s + limits.LAST_SLOWNESS_S:
+            return None
+        return Trouble(since_s, limits.ROOT_GIVES_UP_S, STANDSTILL, cause=SILENT)
 
     @property
     def _was_spared(self) -> bool:

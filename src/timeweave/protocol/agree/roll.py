@@ -272,7 +272,8 @@ class Roll:
 
     def deafness(self) -> Trouble | None:
         troubles = [trouble for trouble in self._deaf.values() if trouble]
-        troubles = list(filter(unless_starving, troubles)) or troubles
+        if self._context.carried.pace.is_spared:
+            troubles = list(filter(unless_starving, troubles)) or troubles
         found = worst(troubles)
         if found and found.blamed:
             ((host, _),) = Counter(h for each in troubles for h in each.blamed).most_common(1)

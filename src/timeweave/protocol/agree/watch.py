@@ -85,7 +85,11 @@ class Watch:
         self._loss, self._slowness = root.roll.loss(now, bool(slow_links)), root.roll.deafness()
         if root.is_awaited:  # a host may have thousands of idle groups
             self._slowness = self._assess_step(now, slow_links, self._slowness)
-        self._trouble, self._assessed_s = worst([self._loss, self._slowness]), now
+        trouble = worst([self._loss, self._slowness])
+        if trouble and self._trouble and not self._context.clock.attentive:
+            # What came while this agent stood still is too old to put a date forward.
+            trouble = worst([trouble, replace(self._trouble, limit_s=inf)])
+        self._trouble, self._assessed_s = trouble, now
         if self._loss:
             self._lost_s = now
         if self._trouble:

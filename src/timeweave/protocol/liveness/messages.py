@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from timeweave.protocol.advice import Scout
 from timeweave.protocol.datagrams import Datagram
 from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness.processes import Rank
@@ -65,4 +66,12 @@ class Leaving(Datagram, tag=32):
     """From a relay, along the ways that it has lately served: its agent restarts in good order."""
 
 
-PeerMessage = Ping | Pong | Knock | Leaving
+class Dial(Datagram, tag=34):
+    """To the last relay of a way: send the scout back if the host at the way's end accepts."""
+
+    lane: Way
+    way_back: Way
+    scout: Scout
+
+
+PeerMessage = Ping | Pong | Knock | Leaving | Dial

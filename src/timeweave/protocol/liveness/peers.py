@@ -19,6 +19,7 @@ from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.knocks import Knocks
 from timeweave.protocol.liveness.messages import (
     Agent,
+    Dial,
     Doubts,
     Gone,
     Knock,
@@ -90,6 +91,7 @@ class Peer:
         self.gap_s = 0.0  # the least between two questions
         self._host_count = 0  # of the largest group that it has shared
         self._pinging = self._doubted = False
+        self._doubted_s = self._trusted_s = -inf  # when the latest doubt began, and ended
         self._warned: set[Tempo] = set()  # whose watchers have been told of the present silence
         self._wait_s = inf  # for the latest ping's answer
         self._ping, self._has_listened = Timer(peers.clock, self._on_ping_timer), False
@@ -236,6 +238,8 @@ class Peer:
         self.gap_s = gap_s if gap_s > timing.LEAST_GAP_S else 0.0
 
     def _rest(self, since_s: float) -> None:
+        if self._doubted:
+            self._trusted_s = self._now()
         self._pinging = self._doubted = self._has_listened = False
         self._wait_s = inf
         self._peers.unanswering.discard(self)
@@ -251,7 +255,8 @@ class Peer:
         # It left after what it echoes, and before it came.
         left_at_s = min(max(beat.sent_s + self._offset_s, beat.echo_s), arrived_s)
         self._offset_s = left_at_s - beat.sent_s
-        if self._now() > arrived_s + timing.STALL_S:
+        was_doubted = self._doubted_s < arrived_s < self._trusted_s
+        if self._now() > arrived_s + timing.STALL_S and not was_doubted:
             # This agent stood still and asked nothing newer, so the way is taken to be as it was.
             left_s = max(left_s, arrived_s - self.lag_s)
         if beat.sent_s >= self._echo_s:
@@ -332,6 +337,8 @@ class Peer:
     def _note_unanswered(self, now: float) -> None:
         unanswering, both_failed = self._peers.unanswering, self._doubted
         unanswering.add(self)
+        if not both_failed:
+            self._doubted_s, self._trusted_s = now, inf
         self.reply, self._doubted = None, True
         self.beware()
         if now < self._searched_s + len(unanswering) / timing.SEARCHES_PER_S:
@@ -433,6 +440,8 @@ class Peers:
                 peer.on_pong(message, arrived_s)
             case Knock():
                 self.knocks.on_knock(message)
+            case Dial(lane, way_back, scout):
+                self.site.world.accepts(lane, partial(self.site.post, way_back, scout))
             case Leaving():
                 self._relay_left_s = arrived_s
                 for each in self._peers.values():

@@ -1,6 +1,7 @@
 """Tells an agent that has stopped from a port that rejects connections, as a firewall may.
 
 Where either host has another port, scouts go by each. The agent is dead only if none returns.
+A paused agent returns none, but its kernel accepts connections, and that counts as much.
 """
 
 from __future__ import annotations
@@ -10,6 +11,7 @@ from functools import partial
 from math import inf
 
 from timeweave.protocol.fabric import both_ways
+from timeweave.protocol.liveness.messages import Dial
 from timeweave.protocol.liveness.timers import Clock
 from timeweave.protocol.scouts import Scouts
 from timeweave.protocol.site import Site
@@ -36,12 +38,23 @@ class Refusals:
             return
         self._refused_s[host], fabric = now, site.fabric
         scouts = site.steer.sender(fabric.topology.wiring).scouts
-        for turn in range(TRIES):
+        for turn in range(1, TRIES):
             for path in paths:
                 self._clock.after(turn * WAIT_S, partial(scouts.send, path))
+        for path in paths:
+            self._dial(scouts, path)
         trip_s = max(fabric.describe(path).round_trip_s for path in paths)
         conclude = partial(self._conclude, host, scouts, fabric.topology.index[host])
         self._clock.after(TRIES * WAIT_S + 2 * trip_s, conclude)
+
+    def _dial(self, scouts: Scouts, path: Path) -> None:
+        fabric = self._site.fabric
+        last = fabric.legs(path)[-1]
+        lead = path[: -len(last)]
+        back = fabric.retrace(lead, {}, 0)
+        if (scout := scouts.send(path)) and back is not None:
+            dial = Dial(fabric.describe(last).way, fabric.way(back, 0), scout)
+            self._site.post(fabric.way(lead, 0), dial)
 
     def _by_each_port(self, host: str) -> list[Path]:
         site, fabric, index = self._site, self._site.fabric, self._site.fabric.topology.index

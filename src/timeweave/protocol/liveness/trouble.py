@@ -24,6 +24,7 @@ class Trouble(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
     blamed: tuple[str, ...] = ()  # hosts that are silent, or that data does not reach
     slack_s: float = 0.0  # how much earlier it may have begun, since news of it took time
     cause: Cause = SLOW
+    is_cut: bool = False  # frames do not reach a host, and no queue explains that
 
     @property
     def earliest_s(self) -> float:
@@ -41,8 +42,7 @@ def shift(trouble: Trouble, by_s: float, lag_s: float = 0.0) -> Trouble:
 
 
 def unless_starving(deafness: Trouble | None) -> Trouble | None:
-    """A host that frames do not reach, if probes do not either."""
-    return deafness if deafness and deafness.cause == SILENT else None
+    return deafness if deafness and deafness.is_cut else None
 
 
 def worst(troubles: Iterable[Trouble | None]) -> Trouble | None:
@@ -52,4 +52,5 @@ def worst(troubles: Iterable[Trouble | None]) -> Trouble | None:
     first = min(found, key=lambda trouble: trouble.due_s)
     since_s = min(trouble.since_s for trouble in found)
     slack_s = since_s - min(trouble.earliest_s for trouble in found)
-    return Trouble(since_s, first.due_s - since_s, first.reason, first.blamed, slack_s, first.cause)
+    limit_s = first.due_s - since_s
+    return msgspec.structs.replace(first, since_s=since_s, limit_s=limit_s, slack_s=slack_s)
