@@ -12,7 +12,6 @@ from random import Random
 
 from timeweave.model.routes import Route
 from timeweave.model.topology import Topology
-from timeweave.protocol.agree.messages import Probe
 from timeweave.protocol.datagrams import SAFE_BYTES, unseal
 from timeweave.protocol.fabric import TCP_IP_BYTES, Fabric
 from timeweave.protocol.node import Node, decode
@@ -376,7 +375,7 @@ class Host:
         network = self.network
         route = self.datagram_route(lane)
         self.datagrams_sent += 1
-        fits = len(data) <= SAFE_BYTES or type(decode(unseal(data, KEY)[1])) is Probe
+        fits = len(data) <= SAFE_BYTES or hasattr(decode(unseal(data, KEY)[1]), "padding")
         assert fits and len(data) < MTU, "a port with a small MTU would drop it"
         if network.drops and network.drops(self, decode(unseal(data, KEY)[1]), route):
             return

@@ -2,11 +2,10 @@
 
 import pytest
 
-from tests.simulation.job import Violation, require
+from tests.simulation.job import require
 from tests.simulation.test_promises import finish, star, start
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="the test of contact sends small packets")
 def test_a_reform_finds_that_a_host_gets_no_large_packets():
     job = start(star().slowed(100), "all-to-all", 1 << 12)
     network, (root, *_, victim) = job.network, job.hosts
@@ -17,10 +16,26 @@ def test_a_reform_finds_that_a_host_gets_no_large_packets():
     require(contact.reached is False, "the reform would admit it, and fail the next step too")
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="its verdict blames the root")
 def test_an_all_gather_blames_the_host_that_gets_none():
     job = start(star().slowed(300), "all-gather", 15000)
     victim = job.hosts[-1]
     job.network.largest[job.network.fabric.table.links_in[victim.index][0]] = 1500
     assert all(finish(job))
     require(all(it.blamed == (victim.name,) for it in job.clients), "another host is blamed")
+
+
+@pytest.mark.parametrize("ports", ["links_in", "links_out"])
+@pytest.mark.parametrize("collective", ["all-to-all", "all-gather"])
+def test_the_others_are_in_reach_and_so_is_that_host_once_it_is_mended(collective, ports):
+    job = start(star().slowed(10), collective, 15000)
+    network, (root, *others) = job.network, job.hosts
+    link = getattr(network.fabric.table, ports)[others[-1].index][0]
+    network.largest[link] = 1500
+    assert all(finish(job)) and job.clients[0].blamed == (others[-1].name,)
+    names = [host.name for host in job.hosts]
+    tests = [host.node.test_contact((root.name, root.incarnation), names) for host in others]
+    network.run(network.now + 10)
+    assert [test.reached for test in tests] == [True, True, False]
+    network.largest[link] = 1 << 20
+    network.run(network.now + 5)
+    assert all(test.reached for test in tests)

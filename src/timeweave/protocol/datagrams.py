@@ -1,6 +1,7 @@
 """A datagram is a keyed hash, the lanes that it has yet to take, and a message or a piece of one.
 
 None is larger than any path carries, since a port whose MTU is too small drops it in silence.
+Only the probes that look for such a port are.
 """
 
 from __future__ import annotations
@@ -16,7 +17,7 @@ from xxhash import xxh3_64_intdigest
 
 from timeweave.pump.tables import LANE_BYTES
 
-MAC_BYTES = 16
+MAC_BYTES, UDP_IP_BYTES = 16, 28
 MAX_DATAGRAM_BYTES = 65507  # that a socket can be handed
 SAFE_BYTES = 1200  # with its headers, this fits the 1,280 that even tunnels leave
 LEAST_PIECE_BYTES = 256  # beside a way of so many relays that IP must cut the datagram anyway
@@ -45,6 +46,15 @@ def pieces(body: bytes, way: bytes) -> list[bytes]:
     size, name = max(room - PIECE_HEADER_BYTES, LEAST_PIECE_BYTES), xxh3_64_intdigest(body)
     parts = [body[start : start + size] for start in range(0, len(body), size)]
     return [encode(Piece(name, i, len(parts), part)) for i, part in enumerate(parts)]
+
+
+def padded(message: msgspec.Struct, way: bytes, mtu: int) -> bytes:
+    def body(size: int) -> bytes:
+        return encode(msgspec.structs.replace(message, padding=bytes(size)))
+
+    size = min(mtu - UDP_IP_BYTES, MAX_DATAGRAM_BYTES)
+    excess = len(seal(way[LANE_BYTES:], body(size), b"")) - size
+    return body(max(size - excess, 1))
 
 
 class Assembly:

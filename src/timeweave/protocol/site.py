@@ -78,6 +78,10 @@ class Site:
         for piece in datagrams.pieces(body, lanes[0]) if lanes else ():
             self.world.datagrams(lanes, datagrams.seal(b"", piece, self.key))
 
+    def post_padded(self, way: Way, message: Struct) -> None:
+        """Its `padding` is made to fill a packet, as frames do."""
+        self.pass_on(way, datagrams.padded(message, way, self.fabric.mtu))
+
     def rehashed(self, way: Way | None) -> Way | None:
         """Where switches hash, the same way with another chance of missing a dead link."""
         if not way or self.fabric.knows_routes:

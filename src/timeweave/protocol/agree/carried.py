@@ -23,6 +23,7 @@ from timeweave.protocol.liveness.trouble import Trouble
 class Carried:
     def __init__(self, formed_s: float) -> None:
         self.called_s = self.date_s = inf  # of the first step
+        self.planned_s = 0.0  # for its first try, if known. A new plan may allow for a slow link
         self._heard_s, self._silent_by_s = inf, formed_s + limits.UNPROVEN_S
         self._away_s = inf  # in its place, for the next
         self._restarted: set[str] = set()
@@ -38,6 +39,7 @@ class Carried:
         if clocks.waited_s:
             self.called_s = min(self.called_s, now - clocks.waited_s)
         if clocks.slow_s:
+            self.planned_s = max(self.planned_s, clocks.planned_s)
             self.date_s = min(self.date_s, now - clocks.slow_s)
             # A step that moves later has waited for a late rank.
             until_s = inf if clocks.moving else self._formed_s + limits.TRIAL_S
@@ -45,6 +47,7 @@ class Carried:
 
     def note_commit(self) -> None:
         self._heard_s = self._away_s = self.called_s = self.date_s = inf
+        self.planned_s = 0.0
 
     def note_heard(self, heard_s: float) -> None:
         """All whom this host watches have been alive since then."""

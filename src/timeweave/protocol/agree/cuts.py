@@ -14,19 +14,17 @@ from __future__ import annotations
 from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass
+from heapq import nlargest
 from math import inf
 
-from timeweave.protocol import datagrams
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.messages import Probe
 from timeweave.protocol.exchange.experts.instalments import AnyStep
-from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness import timing
-from timeweave.pump.tables import LANE_BYTES
 
-UDP_IP_BYTES = 28
 PROMPT_S = 0.1  # a queue that delays a probe by less starves no connection
+OWN_LOSSES = 4
 PROBED_PEERS = 2  # at a time
 LARGE_GAP_S = 1.25  # the least between two large probes
 LOSS_S, LARGE_LOSS_S = 1.0, 3.0  # of deafness, that each probe in vain is evidence for
@@ -40,8 +38,11 @@ class _Tries:
     since_s: float = -inf
     count: int = 0
 
+    def unproven_s(self, deaf_s: float, now: float) -> float:
+        return min(deaf_s, now - self.since_s)
+
     def cut_s(self, deaf_s: float, now: float, each_s: float) -> float:
-        for_s = min(deaf_s, now - self.since_s)
+        for_s = self.unproven_s(deaf_s, now)
         is_shown = timing.WARN_S < min(for_s, limits.DEAF_S) <= self.count * each_s
         return for_s if is_shown else 0.0
 
@@ -62,8 +63,16 @@ class Cuts:
         self._context = context
         self._deaf: defaultdict[int, _Deaf] = defaultdict(_Deaf)
         self._next_s = -inf
+        self._own = _Tries()  # large ones to other hosts, to tell which end is at fault
+
+    @property
+    def is_own_fault(self) -> bool:
+        return self._own.count > OWN_LOSSES
 
     def on_probe(self, probe: Probe, arrived_s: float) -> None:
+        if probe.peer == self._context.roster.me:
+            self._own = _Tries(arrived_s)
+            return
         deaf, due_s = self._deaf[probe.peer], probe.due_s
         if probe.padding:
             deaf.large = _Tries(max(deaf.large.since_s, due_s))
@@ -78,16 +87,17 @@ class Cuts:
     def among(self, step: AnyStep, deaf_s: Mapping[int, float], now: float) -> dict[int, float]:
         """For how long each of these deaf peers has been cut off, if that is known."""
         deaf = self._deaf = defaultdict(_Deaf, {peer: self._deaf[peer] for peer in deaf_s})
-        unproven_s = {p: min(for_s, now - deaf[p].small.since_s) for p, for_s in deaf_s.items()}
-        doubted = [
-            peer
-            for peer, for_s in deaf_s.items()
-            if unproven_s[peer] > timing.WARN_S or self._wants_large(peer, for_s, now)
-        ]
-        if doubted and now >= self._next_s:
+        if not deaf:
+            self._own = _Tries()
+            return {}
+        small_s = {p: deaf[p].small.unproven_s(for_s, now) for p, for_s in deaf_s.items()}
+        large_s = {p: deaf[p].large.unproven_s(for_s, now) for p, for_s in deaf_s.items()}
+        doubted = _longest(small_s, timing.WARN_S, PROBED_PEERS)
+        padded = _longest(large_s, LARGE_AFTER_S, 1)
+        if (doubted or padded) and now >= self._next_s:
             self._next_s = now
-            for peer in sorted(doubted, key=unproven_s.__getitem__)[-PROBED_PEERS:]:
-                self._probe(step, peer, now, self._wants_large(peer, deaf_s[peer], now))
+            for peer in sorted(doubted | padded):
+                self._probe(step, peer, now, peer in padded)
             self._next_s = max(self._next_s, now + 1.5 * limits.WATCH_S)  # every other look
         cut_s = {
             p: max(deaf[p].small.cut_s(s, now, LOSS_S), deaf[p].large.cut_s(s, now, LARGE_LOSS_S))
@@ -99,9 +109,6 @@ class Cuts:
         hosts = self._context.roster.hosts
         queued = (p for p, deaf in self._deaf.items() if now < deaf.queued_s + timing.TOO_OLD_S)
         self._context.site.steer.suspend_repairs([hosts[peer] for peer in queued])
-
-    def _wants_large(self, peer: int, deaf_s: float, now: float) -> bool:
-        return min(deaf_s, now - self._deaf[peer].large.since_s) > LARGE_AFTER_S
 
     def _probe(self, step: AnyStep, peer: int, now: float, wants_large: bool) -> None:
         site, roster, deaf = self._context.site, self._context.roster, self._deaf[peer]
@@ -117,16 +124,24 @@ class Cuts:
         rate = timing.QUESTIONS_SHARE * there.rate_bytes_per_s
         self._next_s += len(roster.hosts) * timing.QUESTION_BYTES / rate
         if wants_large and deaf.has_room and now > deaf.large_s + LARGE_GAP_S:
-            site.pass_on(way, _padded(probe, way, fabric.mtu))
+            site.post_padded(way, probe)
             deaf.has_room, deaf.large_s = False, now
             deaf.large.count += 1
+            if now < deaf.prompt_s + limits.PAUSE_S and self._own.since_s == -inf:
+                self._probe_another()
+
+    def _probe_another(self) -> None:
+        site, roster, count = self._context.site, self._context.roster, self._own.count
+        others = [h for p, h in enumerate(roster.hosts) if p != roster.me and p not in self._deaf]
+        fabric, salt = site.fabric, next(site.serials)
+        out = others and site.path(fabric, site.host, others[count % len(others)], {}, salt)
+        if out and (back := fabric.retrace(out, {}, salt)):
+            way = fabric.way(out, salt) + fabric.way(back, salt)
+            site.post_padded(way, Probe(roster.id, roster.me, 0.0))
+            self._own.count += 1
 
 
-def _padded(probe: Probe, way: Way, mtu: int) -> bytes:
-    """The body of a datagram that fills a packet, as frames do."""
-
-    def body(padding: int) -> bytes:
-        return datagrams.encode(Probe(probe.group, probe.peer, probe.due_s, bytes(padding)))
-
-    rest = len(datagrams.seal(way[LANE_BYTES:], body(mtu), b"")) - mtu + UDP_IP_BYTES
-    return body(max(min(mtu, datagrams.MAX_DATAGRAM_BYTES) - rest, 1))
+def _longest(times_s: Mapping[int, float], least_s: float, count: int) -> set[int]:
+    return {
+        peer for peer in nlargest(count, times_s, times_s.__getitem__) if times_s[peer] > least_s
+    }

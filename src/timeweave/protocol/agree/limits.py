@@ -25,6 +25,7 @@ LAST_SILENCE_S, LONGEST_LAST_SILENCE_S = 4.0, 7.0  # that silence, on a fast way
 LAST_SLOWNESS_S = 16.0  # or another trouble that has lasted longer than a harmless pause
 LAST_SLACK_S = 1.0  # sooner, if its links have slowed it, which they may have before it moved
 LAST_ROOM_S = 8.0  # a step with more to spare inside its limit is left to outlast that silence
+LAST_WORDS = 5  # times that a member tells others of that silence
 UNPROVEN_S = 0.5  # after a resumption: a silence that began by then may have begun before it
 HIDING_S = 8.0  # for which hosts on healthy links are taken to hide a slow one
 TRIAL_S = 8.0  # that a trouble gets at least, to show that it passes

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from functools import partial
 from math import inf
 
 from timeweave.protocol.agree import limits
@@ -54,7 +55,7 @@ class Lookout:
         self._has_moved = False  # that call
         self._lateness, self.cuts = Lateness(), Cuts(context)
         self._planned_s = self._earlier_planned_s = 0.0  # for this step, and its call's others
-        self._is_spared, self._last_look_s = False, inf  # as the root has last said
+        self._is_spared, self._last_look_s, self._told_plan_s = False, inf, 0.0  # as the root said
         self.trouble: Trouble | None = None  # found here
         self._root_trouble = root_trouble
         self._summoned_s = -inf
@@ -83,7 +84,7 @@ class Lookout:
     def close_call(self, leads: bool = False) -> None:
         """`leads` says that the call has another step."""
         self._earlier_planned_s = leads * (self._earlier_planned_s + self._planned_s)
-        self._planned_s = 0.0
+        self._planned_s = self._told_plan_s = 0.0
         if not leads:
             self._date_s, self._has_moved, self._is_spared = inf, False, False
         self.called_s = self.step = self.trouble = self._all_called = None
@@ -96,6 +97,7 @@ class Lookout:
         if orders.slow_s or not self._has_moved:
             self._date_s = max(self._date_s, asked_s - orders.slow_s)
         self._is_spared, self._planned_s = orders.spared, max(self._planned_s, orders.planned_s)
+        self._told_plan_s = orders.planned_s
         self._lateness.proven_s = max(self._lateness.proven_s, asked_s - orders.ready_s)
         self._last_look_s = self._date_s + (orders.last_look_s or inf)
 
@@ -128,8 +130,13 @@ class Lookout:
     def on_out_of_time(self, news: OutOfTime, arrived_s: float) -> None:
         """The root's last words may have waited in a queue, so that its silence seems shorter."""
         if self.step and arrived_s > self._uplink.heard_s + limits.PAUSE_S:
-            self._uplink.spread(news)
+            self._spread(news)
             self._give_up(news.verdict)
+
+    def _spread(self, news: OutOfTime) -> None:
+        """Again and again, since the host that needs it is behind a full queue."""
+        for turn in range(limits.LAST_WORDS):
+            self._context.clock.after(turn * limits.WATCH_S, partial(self._uplink.spread, news))
 
     def _look(self) -> None:
         context, uplink = self._context, self._uplink
@@ -142,10 +149,16 @@ class Lookout:
             self.trouble = self._deaf_peers(now)
         if bool(known) != bool(self.trouble):
             uplink.insist()
+        elif self._is_on_trial(now):
+            uplink.tell()
         own = unless_starving(self.trouble) if self._is_spared else self.trouble
         trouble = worst([own, self.jam(now, uplink.root), roots := self._root_trouble()])
         if roots and roots.cause.kind == "silent":
             self._note_silent(roots.blamed)
+        is_blamed = roots and roots.cause.kind == "slow" and context.site.host in roots.blamed
+        deafness = worst([self.trouble, roots if is_blamed else None])
+        if deafness and now > deafness.since_s + limits.LAST_SLOWNESS_S:
+            context.peers.deaf_s = now
         silence = self._root_silence(now)
         if self.called_s is not None and not attentive:
             self._watch.set(limits.WATCH_S / 2)
@@ -163,6 +176,12 @@ class Lookout:
         if attentive and (verdict := self._overdue(now, trouble, silence)):
             self._give_up(verdict)
 
+    def _is_on_trial(self, now: float) -> bool:
+        """A rerun has little time to show that it moves, and one status may be lost."""
+        root, is_rerun = self._uplink.root, self._context.carried.date_s < now - limits.TRIAL_S
+        is_new = self.step and now < self.moving_s + timing.WAKING_S
+        return bool(is_rerun and is_new and root and not root.gap_s)
+
     def _note_silent(self, hosts: tuple[str, ...]) -> None:
         """If most are, it is more likely the root that is cut off."""
         if limits.MANY_SILENT <= len(hosts) <= len(self._roster.hosts) / 2:
@@ -177,8 +196,12 @@ class Lookout:
             last_s = self._last_look_s + limits.CLIENT_GIVES_UP_S - limits.LAST_LOOK_S
             left_s = min(left_s, max(last_s - now, limits.LAST_SILENCE_S))
         slow_s = now - min(self._date_s if self._has_moved else carried.date_s, now)
-        is_long = self._earlier_planned_s + self._planned_s >= limits.SHORT_CALL_S
-        news = trouble.reason if trouble else "", slow_s, carried.pace.planned_s
+        planned_s = self._earlier_planned_s + (carried.planned_s or self._planned_s)
+        is_long = planned_s >= limits.SHORT_CALL_S
+        known_s = carried.pace.planned_s
+        if self._uplink.root:
+            known_s = carried.planned_s or self._told_plan_s
+        news = trouble.reason if trouble else "", slow_s, known_s
         for client in self._callers.waiting:
             client.beat(left_s, *news, -inf if is_long else now - self._lateness.proven_s)
 
@@ -233,7 +256,7 @@ class Lookout:
         if step and uplink.root and is_out_of_time(now, last_look_s, uplink.root, uplink.arrived_s):
             slowness = trouble.reason if trouble else too_slow(now - self.moving_s, step.planned_s)
             verdict = Verdict(silent_and_slow(roster, root, slowness), root, cause=SILENT)
-            uplink.spread(OutOfTime(roster.id, verdict))
+            self._spread(OutOfTime(roster.id, verdict))
             return verdict
         # A trouble from before the call may be over, which the root is about to say.
         lasted = trouble and now > trouble.earliest_s + limits.MEMBER_GIVES_UP_S
@@ -283,6 +306,6 @@ class Lookout:
             f"{name_slow_links(self._exchange.slow_links())}"
         )
         # If it reaches few or none, the fault is more likely its own.
-        blamed = deaf[0] if len(deaf) == 1 else roster.me
+        blamed = deaf[0] if len(deaf) == 1 and not self.cuts.is_own_fault else roster.me
         hosts, is_cut = (roster.hosts[blamed],), max(cut_s.values(), default=0) >= longest_s
         return Trouble(now - longest_s, limits.DEAF_S, reason, hosts, is_cut=is_cut)

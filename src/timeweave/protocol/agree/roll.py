@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Iterator
 from math import inf
 from statistics import median_low
@@ -24,6 +24,7 @@ from timeweave.protocol.liveness.trouble import SILENT, SLOW, Trouble, shift, un
 from timeweave.remote.rendezvous import name_ranks
 
 FURTHER_HASHES = 3  # with a quarter of the ways dead, one host in 1,000 then misses its orders
+SENDERS_BLAME = 0.75  # beside that of the one host that its frames do not reach
 
 
 def _is_only_late(peer: Peer, now: float) -> bool:
@@ -276,9 +277,18 @@ class Roll:
             troubles = list(filter(unless_starving, troubles)) or troubles
         found = worst(troubles)
         if found and found.blamed:
-            ((host, _),) = Counter(h for each in troubles for h in each.blamed).most_common(1)
-            found = msgspec.structs.replace(found, blamed=(host,))
+            found = msgspec.structs.replace(found, blamed=(self._likeliest(troubles),))
         return found
+
+    def _likeliest(self, troubles: Iterable[Trouble]) -> str:
+        """Either end of a pair may be at fault, and hosts that wait for it seem deaf later."""
+        now, counted, deaf_s = self._context.now(), set(troubles), defaultdict[str, float](float)
+        for position, trouble in self._deaf.items():
+            if trouble and trouble in counted:
+                shares = {self._roster.hosts[position]: SENDERS_BLAME}
+                for host, share in (shares | dict.fromkeys(trouble.blamed, 1.0)).items():
+                    deaf_s[host] += share * (now - trouble.since_s)
+        return max(deaf_s, key=deaf_s.__getitem__)
 
     def _silence(self, now: float, links_are_slow: bool) -> Trouble | None:
         peers, earliest_s = self._peers, self._context.earliest_s

@@ -436,7 +436,9 @@ class Root:
             now, step, pace = self._now(), self.round, self._context.carried.pace
             orders.wants_load = step.wants_load(positions[0], now)
             orders.slow_s, orders.spared = max(now - pace.date_s, 0.0), pace.is_spared
-            orders.ready_s, orders.planned_s = now - self._lateness.proven_s, step.planned_s
+            orders.ready_s = now - self._lateness.proven_s
+            if step.is_plan_told:
+                orders.planned_s = step.planned_s
             if (last_look_s := pace.last_look_s(step)) < inf:
                 orders.last_look_s = last_look_s
         self.roll.send(positions, orders, table)

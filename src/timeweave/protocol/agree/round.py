@@ -12,6 +12,7 @@ from __future__ import annotations
 from collections.abc import Mapping
 from enum import Enum
 
+from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.messages import Call, Vote
 from timeweave.protocol.agree.reasons import name_slow_links, too_slow
 from timeweave.protocol.calls import VARYING_KEY, Roster, abridge, mismatch, signature_with_counts
@@ -119,6 +120,12 @@ class Round:
     @property
     def is_plan_a_guess(self) -> bool:
         return self.real_planned_s is None and any(call.uneven for call in self.calls.values())
+
+    @property
+    def is_plan_told(self) -> bool:
+        """A short call stays short through a restart, so the members must hear no such guess."""
+        is_sure = self.stage is Stage.MOVING and (self.real_planned_s or not self.calls[0].uneven)
+        return bool(is_sure) or self.planned_s >= limits.SHORT_CALL_S
 
     def wants_load(self, position: int, now: float) -> bool:
         """Only a step that takes long has any use for its limit."""

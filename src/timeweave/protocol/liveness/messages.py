@@ -74,4 +74,10 @@ class Dial(Datagram, tag=34):
     scout: Scout
 
 
-PeerMessage = Ping | Pong | Knock | Leaving | Dial
+class FullPacket(Datagram, tag=35):
+    """From a host to itself, by way of another."""
+
+    padding: bytes = b""
+
+
+PeerMessage = Ping | Pong | Knock | Leaving | Dial | FullPacket

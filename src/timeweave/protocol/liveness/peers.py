@@ -21,6 +21,7 @@ from timeweave.protocol.liveness.messages import (
     Agent,
     Dial,
     Doubts,
+    FullPacket,
     Gone,
     Knock,
     Leaving,
@@ -365,6 +366,7 @@ class Peers:
         self._fabric = site.fabric
         self._bad: dict[int, float] = {}
         self._relay_left_s = -inf
+        self.deaf_s = -inf  # when frames to or from here last failed, until a full packet passes
         self.ways_revision = 0  # grows whenever `ways_to` would answer differently
 
     def watch(self, agent: Agent, watcher: Watcher) -> Peer:
@@ -442,6 +444,8 @@ class Peers:
                 self.knocks.on_knock(message)
             case Dial(lane, way_back, scout):
                 self.site.world.accepts(lane, partial(self.site.post, way_back, scout))
+            case FullPacket():
+                self.deaf_s = -inf
             case Leaving():
                 self._relay_left_s = arrived_s
                 for each in self._peers.values():
