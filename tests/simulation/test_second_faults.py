@@ -34,6 +34,20 @@ def test_a_short_call_stays_short_on_a_plan_that_allows_for_its_slow_port():
 
 
 @pytest.mark.parametrize(
+    ("planned_s", "slowed", "factor", "restarted", "at_s", "gap_s"),
+    [(2, 0, 0.031, 3, 0.2, 17), (2, 2, 0.016, 4, 0.1, 19), (4, 2, 0.026, 0, 4.4, 14)],
+)
+@pytest.mark.parametrize("seed", range(4))
+def test_a_long_restart_does_not_get_a_crawling_step_spared(
+    seed, planned_s, slowed, factor, restarted, at_s, gap_s
+):
+    job = LongCall(planned_s, seed, queue_kib=32)
+    job.at(0, slow_down, slowed, factor)
+    job.restart(restarted, job.began_s + at_s, gap_s)
+    assert last_error_s(job) < 30
+
+
+@pytest.mark.parametrize(
     ("planned_s", "fault", "paused_s", "woke_s", "loss"),
     [
         (8, crawl, 7.2, 24.1, freeze_host),

@@ -40,6 +40,7 @@ class Pace:
         self._was_troubled = False  # the call, as a restart or this step came
         self._had_waited = False  # all through a restart, before it ever moved
         self._is_troubled = False  # since it last moved well
+        self._judged_s = 0.0  # for how long it had moved when it was last found to be behind
         self._jammed_s = -inf  # the latest look that found a long queue
         self._trickle: Trickle | None = None  # once it moves
         self._trouble: Trouble | None = None
@@ -107,7 +108,9 @@ class Pace:
                 Trouble(self.date_s, limits.ROOT_GIVES_UP_S, reason) if is_held_up else None
             )
             return self._trouble
-        planned_s = min(step.planned_s, inf if self.is_spared else self._first_planned_s)
+        if self.is_spared:
+            self._first_planned_s = inf
+        planned_s = min(step.planned_s, self._first_planned_s)
         self.planned_s = 0.0 if step.is_plan_a_guess else planned_s
         trickle.note((now, step.left), *hearing, planned_s, self.is_spared)
         is_long = planned_s > limits.HIDING_S
@@ -132,7 +135,7 @@ class Pace:
                 [
                     self._in_time(trickling, limits.TRIAL_S),
                     self._in_time(deafness if is_deaf else None, limits.LAST_SLOWNESS_S),
-                    self._from_the_start(step, now, trickle, planned_s),
+                    self._from_the_start(step, now, trickle, planned_s, bool(slow_links)),
                 ]
             )
         self._is_troubled = bool(self._trouble) or (
@@ -166,19 +169,26 @@ class Pace:
         return replace(trouble, since_s=since_s, limit_s=min(trouble.due_s, last_s) - since_s)
 
     def _from_the_start(
-        self, step: Round, now: float, trickle: Trickle, planned_s: float
+        self, step: Round, now: float, trickle: Trickle, planned_s: float, has_slow_links: bool
     ) -> Trouble | None:
         """A later step has no time to wait until the mean shows what its slowest host does."""
         due_s = max(trickle.began_s + timing.WARN_S - self.date_s, limits.SPARED_S)
-        if self._trouble:  # which other hosts know of, so only evidence may end it
+        if self._trouble or self._was_troubled:  # so only evidence may end it
             due_s = min(due_s, limits.ROOT_GIVES_UP_S)
         if self._kept_until_s == -inf or due_s > limits.ROOT_GIVES_UP_S:
             return None
         # A new agent takes a queue for a pause. With the restart, that would be too long as well.
         age_s = now - trickle.began_s if self._had_waited else trickle.age_s
-        if not (self._was_troubled or is_slow(age_s, planned_s)):
+        # A rerun may begin too late to prove slow before it is spared.
+        is_dated = self._first_planned_s <= limits.HIDING_S
+        is_last_chance = is_dated and now > self.date_s + limits.TRICKLE_S
+        is_heard = age_s > timing.HEARTBEAT_S and trickle.still_since_s == inf
+        is_suspect = is_last_chance and has_slow_links and is_heard
+        if not (self._was_troubled or is_suspect or is_slow(age_s, planned_s)):
             return None
         hidden_s = trickle.age_s - (moved_s := trickle.moved_s(trickle.since_s))
         trickles = moved_s >= timing.WARN_S > hidden_s - min(planned_s, limits.HIDING_S)
-        is_behind = trickles or trickle.is_behind(step.least_progress)
+        # A slow host's silence passes for a pause, and must not end a trouble.
+        self._judged_s = max(trickle.age_s, self._judged_s if self._trouble else 0.0)
+        is_behind = trickles or trickle.is_behind(step.least_progress, self._judged_s)
         return Trouble(self.date_s, due_s, "") if is_behind else None

@@ -107,9 +107,9 @@ class Trickle:
         is_decisive = latest * room_s < left * for_s < min(earlier) * (room_s + for_s)
         return is_decisive and 2 * latest < min(earlier)
 
-    def is_behind(self, progress: float) -> bool:
+    def is_behind(self, progress: float, in_s: float) -> bool:
         """Whether a host that has come so far would pass the limit at that rate."""
-        return progress * self._limit_s <= self.age_s
+        return progress * self._limit_s <= in_s
 
     @property
     def age_s(self) -> float:

@@ -38,9 +38,13 @@ class Refusals:
             return
         self._refused_s[host], fabric = now, site.fabric
         scouts = site.steer.sender(fabric.topology.wiring).scouts
-        for turn in range(1, TRIES):
+
+        def send_scouts() -> None:
             for path in paths:
-                self._clock.after(turn * WAIT_S, partial(scouts.send, path))
+                scouts.send(path)
+
+        for turn in range(1, TRIES):
+            self._clock.after(turn * WAIT_S, send_scouts)
         for path in paths:
             self._dial(scouts, path)
         trip_s = max(fabric.describe(path).round_trip_s for path in paths)
