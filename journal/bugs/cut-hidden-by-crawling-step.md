@@ -1,4 +1,4 @@
-# A slow step hides a later cut (partly open)
+# A slow step hides a later cut
 
 Two testers, models that had written none of the code, found it on real agents. In a mesh of four hosts with `no_relay`, one cable fell to 8%, so that the call would end at 84 s, inside
 its limit. Another was cut at 30 s, and the error came 78 s later, or 107 s after a restart. Six subgroups that only shared the links hid a cut for up to 129 s.
@@ -18,6 +18,8 @@ has returned none of 24 has its 24 s as in any other step. In a simulated mesh t
 **Repairs that kept the queue full.** Behind a port at 2%, a frame took 3 s. Its copies and reset connections filled the queue for 35 s, and a spared step then failed late. A probe that returns late now suspends
 that peer's repairs. Of 24 courses of that case, one still fails, after 68 s: the queue is offered ten times its rate, and hardly a probe returns. Before, two of the first 12 did.
 
-**Open.** Probes are small, like every datagram, so a link that loses only large packets still passes for starvation.
+**Large packets.** Probes were small, so a link that lost only large packets passed for starvation. The first try took a probe that returns at once for proof that there is no queue.
+That was not enough: by then the only host with frames left for the victim was the slow one, whose probes all wait. So a small probe that returns is now followed by a full packet, for one peer at a time.
+Eight of those lost in a row show a cut. That costs up to one full packet in 1.25 s on a slow link, and a connection that starves for 24 s with such luck fails its step.
 
-**Tests.** `tests/simulation/test_cut_in_a_slow_step.py`, and for the open case `test_a_harmless_slowing_hides_no_later_cut`, which is expected to fail.
+**Tests.** `tests/simulation/test_cut_in_a_slow_step.py`, and `test_a_harmless_slowing_hides_no_later_cut`.

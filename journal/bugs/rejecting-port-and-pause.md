@@ -4,6 +4,9 @@ Found by a tester, a model that had written none of the code. One port began to 
 
 **Cause.** A refusal proves a death unless a scout returns by another port within 0.24 s.
 
-**Fix.** **Open.** Waiting out a pause would delay the news of every real death between hosts with several ports. A refusal on each port could tell the two apart, unless one is cut. That has not been built.
+**Fix.** A paused agent's kernel still accepts connections. So the last hop of each scout's way is also dialled, and a connection that is accepted counts as the scout's return.
+Waiting out a pause would have delayed the news of every real death. Waiting for a refusal on each port would let a cut cable hide one.
 
-**Test.** `test_a_paused_host_is_not_called_dead_for_a_port_that_rejects_connections`, which is expected to fail.
+**Left.** A whole machine that stands still accepts nothing. If a firewall outside it rejects connections to one of its ports meanwhile, it is still called dead.
+
+**Test.** `test_a_paused_host_is_not_called_dead_for_a_port_that_rejects_connections`.

@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import socket
+from functools import partial
 from types import SimpleNamespace
 
 import msgspec
@@ -10,8 +11,9 @@ import pytest
 
 from tests.agent.test_errands import until
 from tests.client.ranks import star
-from timeweave.agent import transport
+from timeweave.agent import sockets, transport
 from timeweave.agent.errands import Errands
+from timeweave.agent.lanes import pack_lane
 from timeweave.errors import Unavailable
 from timeweave.model.membership import Member, Membership
 from timeweave.remote.messages import Cluster, Registration
@@ -35,6 +37,20 @@ def test_a_stray_reset_is_no_death(causes, deaths, tmp_path):
         await until(lambda: len(dialled) == len(causes) - deaths)
 
     with socket.create_server(("127.0.0.1", 0)) as listener:
+        asyncio.run(run())
+
+
+def test_a_port_accepts_while_its_process_reads_nothing_and_not_once_that_has_gone():
+    async def run():
+        accepted = []
+        for name, sock in ("gone", gone), ("paused", paused):
+            lane = pack_lane("127.0.0.1", *sock.getsockname())
+            sockets.accepts(lane, partial(accepted.append, name))
+        await until(lambda: "paused" in accepted)
+        assert accepted == ["paused"]
+
+    with socket.create_server(("127.0.0.1", 0)) as paused, socket.socket() as gone:
+        gone.bind(("127.0.0.1", 0))
         asyncio.run(run())
 
 

@@ -284,7 +284,6 @@ def test_a_call_of_two_steps_finishes_or_fails_within_thirty_seconds_of_slowing(
     assert not any(finish(job)) or job.network.now < slowed_s + 30
 
 
-@pytest.mark.xfail(strict=False, reason="in rare courses it is spared, and its second step crawls")
 @with_any_luck
 def test_a_call_that_slows_near_the_end_of_its_first_step_keeps_the_thirty_seconds():
     test_a_call_of_two_steps_finishes_or_fails_within_thirty_seconds_of_slowing(0.9, 0.02)

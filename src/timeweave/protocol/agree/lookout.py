@@ -230,6 +230,13 @@ class Lookout:
         ends = self._roster.hosts[0], self._roster.hosts[self._roster.me]
         return self._context.carried.silence(silence, ends, limits.MEMBER_GIVES_UP_S)
 
+    @property
+    def has_lost_root(self) -> bool:
+        """Also once the group has ended here, when heartbeats go at their usual pace."""
+        now = self._context.now() - timing.HEARTBEAT_S
+        silence = self._root_silence(now)
+        return bool(silence and self._is_root_lost(now, silence))
+
     def _is_root_lost(self, now: float, silence: Trouble) -> bool:
         """What came while this agent stood still proves little, but is worth waiting for."""
         due_s = silence.due_s

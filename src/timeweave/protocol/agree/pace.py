@@ -101,6 +101,10 @@ class Pace:
         if deafness and not self.is_spared and self._standstill(now, hearing[1]):
             is_late = False  # nobody could have told it that this is a cut
         self.is_spared = is_late or self._was_spared
+        # A rerun may begin too late to prove slow. Beside a slow link, it must prove well.
+        is_rerun = self._kept_until_s == inf and self._first_planned_s <= limits.HIDING_S
+        if is_rerun and slow_links and now > self.date_s + limits.TRICKLE_S:
+            self._was_troubled = True
         if not (trickle := self._trickle):
             reason = "too slow: the step was held up before an agent's restart, and still is"
             is_held_up = self._was_troubled and self._first_planned_s < inf and not self.is_spared
@@ -135,7 +139,7 @@ class Pace:
                 [
                     self._in_time(trickling, limits.TRIAL_S),
                     self._in_time(deafness if is_deaf else None, limits.LAST_SLOWNESS_S),
-                    self._from_the_start(step, now, trickle, planned_s, bool(slow_links)),
+                    self._from_the_start(step, now, trickle, planned_s),
                 ]
             )
         self._is_troubled = bool(self._trouble) or (
@@ -169,7 +173,7 @@ class Pace:
         return replace(trouble, since_s=since_s, limit_s=min(trouble.due_s, last_s) - since_s)
 
     def _from_the_start(
-        self, step: Round, now: float, trickle: Trickle, planned_s: float, has_slow_links: bool
+        self, step: Round, now: float, trickle: Trickle, planned_s: float
     ) -> Trouble | None:
         """A later step has no time to wait until the mean shows what its slowest host does."""
         due_s = max(trickle.began_s + timing.WARN_S - self.date_s, limits.SPARED_S)
@@ -179,12 +183,7 @@ class Pace:
             return None
         # A new agent takes a queue for a pause. With the restart, that would be too long as well.
         age_s = now - trickle.began_s if self._had_waited else trickle.age_s
-        # A rerun may begin too late to prove slow before it is spared.
-        is_dated = self._first_planned_s <= limits.HIDING_S
-        is_last_chance = is_dated and now > self.date_s + limits.TRICKLE_S
-        is_heard = age_s > timing.HEARTBEAT_S and trickle.still_since_s == inf
-        is_suspect = is_last_chance and has_slow_links and is_heard
-        if not (self._was_troubled or is_suspect or is_slow(age_s, planned_s)):
+        if not (self._was_troubled or is_slow(age_s, planned_s)):
             return None
         hidden_s = trickle.age_s - (moved_s := trickle.moved_s(trickle.since_s))
         trickles = moved_s >= timing.WARN_S > hidden_s - min(planned_s, limits.HIDING_S)
