@@ -9,5 +9,6 @@ A root that had just woken also put the date forward by what had waited in its s
 One that has just woken may deny a trouble, but puts no date forward.
 
 **A wrong step.** With early probes, the root at first preferred a new cut to an older deafness, though the step was not spared.
+They also made a healthy long step on thin links send frames twice, so such a step now sends none.
 
 **Test.** `test_a_root_that_pauses_and_is_then_lost_forgets_no_fault`, of which the first two cases fail without the fix.

@@ -298,7 +298,9 @@ class Lookout:
         if not self.step or moved_s < timing.WARN_S:
             return None
         silent_s = self.step.deaf_peers(timing.WARN_S)
-        is_probed = self._is_spared or now > self._date_s + limits.PROBED_S
+        # The date of a longer step lags so far even while it moves well.
+        well_s = 2 * limits.HIDING_S + timing.WARN_S if self._planned_s > limits.HIDING_S else 0.0
+        is_probed = self._is_spared or now > self._date_s + max(limits.PROBED_S, well_s)
         cut_s = self.cuts.among(self.step, silent_s if is_probed else {}, now)
         if not silent_s:
             return None
