@@ -27,6 +27,7 @@ PROMPT_S = 0.1  # a queue that delays a probe by less starves no connection
 OWN_LOSSES = 4
 PROBED_PEERS = 2  # at a time
 LARGE_GAP_S = 1.25  # the least between two large probes
+LARGE_SHARE = 0.25  # of a way's rate, that those of all hosts may take
 LOSS_S, LARGE_LOSS_S = 1.0, 3.0  # of deafness, that each probe in vain is evidence for
 LARGE_AFTER_S = 6.0  # they take much of a slow link, and most connections have their turn sooner
 
@@ -123,7 +124,8 @@ class Cuts:
         deaf.small.count += 1
         rate = timing.QUESTIONS_SHARE * there.rate_bytes_per_s
         self._next_s += len(roster.hosts) * timing.QUESTION_BYTES / rate
-        if wants_large and deaf.has_room and now > deaf.large_s + LARGE_GAP_S:
+        gap_s = len(roster.hosts) * fabric.mtu / (LARGE_SHARE * there.rate_bytes_per_s)
+        if wants_large and deaf.has_room and now > deaf.large_s + max(gap_s, LARGE_GAP_S):
             site.post_padded(way, probe)
             deaf.has_room, deaf.large_s = False, now
             deaf.large.count += 1
