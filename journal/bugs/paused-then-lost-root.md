@@ -5,7 +5,7 @@ A lead from reading, by a model. Of 150 simulated long calls with a fault, a pau
 **Causes.** The pause took the time in which a deaf peer would have become a trouble, so the step was spared, and sparing forgave that peer until probes showed a cut.
 A root that had just woken also put the date forward by what had waited in its socket.
 
-**Fix.** Probes begin 12 s after the slowing, so a cut is known before the step can be spared. A deafness of 16 s needs a trial of only 3 s. A root that has not heard all hosts for 16 s spares no step with a deaf peer.
+**Fix.** Probes begin 12 s after the slowing, so a cut is known before the step can be spared. A deafness of 16 s needs a trial of only 3 s. A root that has just woken, or has not heard all hosts for 16 s, spares no step with a deaf peer.
 One that has just woken may deny a trouble, but puts no date forward.
 
 **A wrong step.** With early probes, the root at first preferred a new cut to an older deafness, though the step was not spared.

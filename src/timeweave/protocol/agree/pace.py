@@ -40,7 +40,7 @@ class Pace:
         self._was_troubled = False  # the call, as a restart or this step came
         self._had_waited = False  # all through a restart, before it ever moved
         self._is_troubled = False  # since it last moved well
-        self._stood_still = False  # at the last look
+        self._looked_s = inf
         self._judged_s = 0.0  # for how long it had moved when it was last found to be behind
         self._jammed_s = -inf  # the latest look that found a long queue
         self._trickle: Trickle | None = None  # once it moves
@@ -99,8 +99,8 @@ class Pace:
         elif self.is_spared and self._trickle.has_slowed_again:
             self.date_s = now - limits.HIDING_S
         is_late = now > self.date_s + limits.SPARED_S and not self._trouble
-        stood_still, self._stood_still = self._stood_still, bool(self._standstill(now, hearing[1]))
-        if deafness and not self.is_spared and (stood_still or self._stood_still):
+        has_woken, self._looked_s = now > self._looked_s + limits.PAUSE_S, now
+        if deafness and not self.is_spared and (has_woken or self._standstill(now, hearing[1])):
             is_late = False  # it has yet to be judged
         self.is_spared = is_late or self._was_spared
         # A rerun may begin too late to prove slow. Beside a slow link, it must prove well.
