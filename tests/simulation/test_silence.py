@@ -173,3 +173,17 @@ def test_a_stopping_agent_waits_for_a_silent_root_only_until_the_group_has_faile
     job.hosts[3].node.retire("it is restarting")
     job.network.run(job.network.now + 3)
     assert job.clients[3].group.awaits_root == waits
+
+
+@pytest.mark.parametrize("resumable", [False, True], ids=["aborted", "dismissed"])
+@pytest.mark.parametrize("silence_s", [1, 4, 20])
+def test_nor_past_the_limit_if_the_group_had_already_ended_on_its_host(silence_s, resumable):
+    job = stepping(0, silence_s)
+    client, since_s = job.clients[3], job.network.now
+    job.hosts[0].pause()
+    job.hosts[3].node.retire("it is restarting")
+    client.group.leave(client, "must go", resumable)
+    job.network.run(since_s + 0.8 * silence_s)
+    assert client.group.is_root_worth_waiting_for
+    job.network.run(since_s + 1.15 * silence_s + 1.5)
+    assert not client.group.is_root_worth_waiting_for

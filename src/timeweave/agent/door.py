@@ -172,7 +172,8 @@ class Door:
                 connection.failed(self.stopping, True, (), resumable=True)
         start_s = needed_s = time.monotonic()
         while True:
-            now_s, awaits_root = time.monotonic(), any(group.awaits_root for group in groups)
+            now_s = time.monotonic()
+            awaits_root = any(group.is_root_worth_waiting_for for group in groups)
             if now_s > start_s + (PAUSED_ROOT_S if awaits_root else FAREWELL_S):
                 break
             if awaits_root or any(each.is_entering or each.group for each in self.connections):

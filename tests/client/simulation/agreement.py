@@ -109,7 +109,7 @@ class Node:
 
 
 class Generation:
-    awaits_root = False  # the model's root never pauses
+    awaits_root = is_root_worth_waiting_for = False  # the model's root never pauses
 
     def __init__(self, cluster, membership) -> None:
         self._kernel, self._membership = cluster.kernel, membership

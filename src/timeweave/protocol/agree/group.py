@@ -203,6 +203,11 @@ class Group:
         fault = self.member.fault if self.member.state is State.ENDED else None
         return not fault or fault.resumable or self.context.roster.hosts[0] not in fault.blamed
 
+    @property
+    def is_root_worth_waiting_for(self) -> bool:
+        """A silence past the group's limit is no pause, however the group has ended here."""
+        return self.awaits_root and not self.member.lookout.has_lost_root
+
     # For its parts
 
     def to_root(self, message: GroupMessage) -> None:
