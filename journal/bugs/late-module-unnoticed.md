@@ -11,4 +11,4 @@ A deep copy of the model that never changes, such as a target network, was lost 
 
 **Cost.** A program that froze its objects has slower full collections.
 
-**Tests.** `test_a_module_that_a_late_step_makes_is_noticed_at_once` and the three after it, in `tests/torch_backend/test_unnamed.py`.
+**Tests.** `test_a_module_that_a_late_step_makes_is_noticed_at_once` and those after it, in `tests/torch_backend/test_unnamed.py`.

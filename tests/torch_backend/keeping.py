@@ -350,4 +350,48 @@ class AddsItsHookAgain(Trainer):
         super().compute(number)
 
 
+class Linked:
+    def __init__(self, inner):
+        self.inner, self.groups, self.first = inner, inner.param_groups, inner.param_groups[:1]
+
+    def state_dict(self):
+        return self.inner.state_dict()
+
+    def load_state_dict(self, values):
+        self.inner.load_state_dict(values)
+        self.__init__(self.inner)
+
+
+class LinksToItsOptimizersGroups(Trainer):
+    def prepare(self):
+        self.linked = Linked(self.optimizer)
+
+    def named(self):
+        return {"model": self.model, "optimizer": self.linked}
+
+    def apply(self, number):
+        self.linked.groups[0]["lr"] = self.linked.first[0]["eps"] = 1 / (1 + number)
+        super().apply(number)
+
+
+class Ring(list):
+    place = 0
+
+
+class HasLibraryHelpersAndTablesById(Trainer):
+    def prepare(self):
+        it = self.model
+        it.points, it.ring = torch.quasirandom.SobolEngine(4), Ring()
+        it.prior = torch.distributions.Normal(torch.zeros(4), torch.ones(4))
+        it.counts = {id(it[0].weight): 0}
+
+    def compute(self, number):
+        it = self.model
+        it.prior.scale *= 0.5
+        it.ring.place += 1
+        it.counts[id(it[0].weight)] += 1
+        rows = it.points.draw(3) + it.prior.sample([3])
+        (it(rows) - it.ring.place - it.counts[id(it[0].weight)]).pow(3).sum().backward()
+
+
 KINDS = [*Trainer.__subclasses__(), DoesSoFromItsFirstStep]

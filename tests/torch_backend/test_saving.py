@@ -236,6 +236,49 @@ def test_an_iterator_in_a_module_is_refused():
         Saver({"model": model}, None, None)
 
 
+def test_so_is_one_in_a_helper():
+    (model := torch.nn.Identity()).tally = keeping.Tally()
+    model.tally.rates = iter([0.1, 0.2])
+    with pytest.raises(InputError, match=r"tally\.rates is an iterator"):
+        Saver({"model": model}, None, None)
+
+
+def test_a_backward_pass_through_an_earlier_steps_graph_is_refused():
+    with (saver := Saver({"model": (model := torch.nn.PReLU())}, None, None)).watching():
+        model.hidden = model(torch.ones(1))
+        save(saver)
+        model(model.hidden.detach()).backward()
+        with pytest.raises(InputError, match=r"\['model'\]\.hidden"):
+            model(model.hidden).backward()
+    model.hidden.backward()
+
+
+def test_a_loader_that_the_loop_gives_a_module_is_put_back():
+    (model := torch.nn.Identity()).loader = torch.utils.data.DataLoader(range(4))
+    saver = Saver({"model": model}, None, None)
+    model.loader = torch.utils.data.DataLoader(range(4), 2, generator=torch.Generator())
+    load(saver, save(saver))
+    assert len(list(model.loader)) == 2
+
+
+def test_a_call_that_a_module_keeps_is_put_back_finished(alone):
+    saver = Saver({"model": (model := torch.nn.Identity())}, None, None)
+    model.work = torch.distributed.all_reduce(torch.ones(1), async_op=True)
+    load(saver, save(saver))
+    assert model.work.wait() and model.work.is_completed()
+
+
+def test_a_route_that_a_module_keeps_is_refused_in_a_later_step():
+    from timeweave.client.torch.experts import keys
+
+    saver = Saver({"model": (model := torch.nn.Identity())}, None, None)
+    model.route = keys.Route(torch.ones(1), keys.make_key(None, "its handle"), torch.ones(1))
+    assert model.route.handle
+    save(saver)
+    with pytest.raises(InputError, match="a route from an earlier step"):
+        _ = model.route.handle
+
+
 def test_an_unnamed_module_may_run_but_not_change():
     teacher = torch.nn.BatchNorm1d(4).eval()
     _, saver = begin(keeping.Trainer)

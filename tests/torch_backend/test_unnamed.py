@@ -115,6 +115,24 @@ def in_a_handle_that_is_renewed(model):
     return step
 
 
+def in_a_handle_on_the_module(model):
+    def step(number):
+        if number == 3:
+            model.handle.remove()
+        if number in (1, 3):
+            model.handle = model.register_forward_hook(lambda layer, rows, out: out + number)
+
+    return step
+
+
+def in_hooks_with_other_arguments(model):
+    def step(number):
+        if number in (1, 3):
+            model.register_forward_hook(lambda layer, rows, out: out + number)
+
+    return step
+
+
 @pytest.mark.parametrize("prepare", [it for name, it in globals().items() if name[:3] == "in_"])
 def test_survivors_and_spares_agree_with_the_plain_loop_on_what_is_kept(prepare):
     def build():
@@ -241,7 +259,18 @@ def test_a_module_that_a_late_step_makes_is_noticed_at_once(make):
             save(saver)
 
 
-def test_so_is_an_optimizer():
+@pytest.mark.parametrize("change", [nn.Module.eval, lambda it: it.noise.random()])
+def test_twins_that_a_spare_could_not_tell_apart_must_not_change(change):
+    twins = nn.Dropout(), nn.Dropout()
+    for it in twins:
+        it.noise = np.random.default_rng(0)
+    saver = saver_of(nn.Identity())
+    change(twins[0])
+    with pytest.raises(InputError, match="of a Dropout"):
+        save(saver)
+
+
+def test_an_optimizer_that_a_late_step_makes_is_noticed_at_once():
     with (saver := saver_of(model := nn.PReLU())).watching():
         for _ in range(3):
             save(saver)

@@ -82,6 +82,7 @@ def find_adders() -> list[Adder]:
 
 class Flags:
     def __init__(self, adders: Iterable[Adder]) -> None:
+        self.lacking: set[str] = set()  # the paths of those that were set only in a loaded image
         self._given = [
             (f"{adder.path}/{variable.name}", variable, given)
             for adder in adders
@@ -93,9 +94,11 @@ class Flags:
         """The paths of those that are set."""
         return sorted({path for path, it, given in self._given if _is_set(it, given)})
 
-    def set(self, paths: list[str]) -> None:
+    def load(self, paths: list[str]) -> None:
         for path, it, given in self._given:
-            if path not in paths and _is_set(it, given):
+            if path in paths and given and not _is_set(it, given):
+                self.lacking.add(path)
+            elif path not in paths and _is_set(it, given):
                 it.write(given)
                 if isinstance(value := given.get("value"), COLLECTIONS):
                     value.clear()

@@ -18,7 +18,7 @@ import pickle
 from collections import deque
 from collections.abc import Hashable, Iterable, Iterator, Mapping
 from operator import is_
-from types import FunctionType, MethodType, ModuleType
+from types import FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 from weakref import ref
 
@@ -29,7 +29,7 @@ from torch import Tensor, nn
 from torch.distributed.device_mesh import DeviceMesh
 from torch.nn.parameter import is_lazy
 from torch.optim import Optimizer
-from torch.utils.data import Dataset
+from torch.utils.data import DataLoader, Dataset
 from torch.utils.hooks import RemovableHandle
 
 from timeweave.client.torch import layout, training
@@ -50,12 +50,10 @@ from timeweave.client.torch.fields import (
     write_tensor,
 )
 from timeweave.client.torch.handles import Handles, Hook
+from timeweave.client.torch.leftovers import Finished, Graphs, drop, is_passing
 from timeweave.client.torch.pickling import CANNOT_PICKLE, reduce_mesh, unpickle
 from timeweave.errors import InputError
 from timeweave.signals import raise_if_handlers
-
-# These end with their generation, or are made again when `step.is_restored`.
-PASSING = "timeweave.", "torch.utils.data.dataloader", "torch.distributed.pipelining"
 
 
 class Shown(NamedTuple):
@@ -97,7 +95,7 @@ class Contents:
         self.storages = layout.Storages()
         self.made: set[int] = set()  # the ids of the other objects in the last image
         self.uses: list[UsedParameters] = []
-        self.handles = Handles()
+        self.handles, self.graphs = Handles(), Graphs()
         self.edges: list[tuple[str, Any]] = []  # the code and the trainers that it holds
         self.trainers: set[int] = set()  # by id
         self.reached: set[int] = set()  # likewise
@@ -144,7 +142,10 @@ class Contents:
                 self._add_tensor(path, it)
             self._fsdps |= training.tables_of_fsdp(it)
             waiting += ((f"{path}.fsdp[{n}]", of) for n, of in enumerate(training.fsdp_parts(it)))
-            waiting += _members(path, access, held)
+            waiting += (members := list(_members(path, it, access, held)))
+            is_own = access is not ATTRIBUTES or is_programs(type(it).__module__)
+            for member in members if is_own or type(it) is SimpleNamespace else ():
+                training.refuse_iterator(*member)
 
     def add_reached(self, path: str, it: Any, access: Access) -> Iterator[tuple[str, Any]]:
         """Adds it alone. Returns what it holds."""
@@ -157,7 +158,7 @@ class Contents:
             self._given[path] = _Given(it, access, held)
         if isinstance(it, Tensor):
             self._add_tensor(path, it)
-        return _members(path, access, held)
+        return _members(path, it, access, held)
 
     def get(self, shown: Mapping[Hashable, Shown]) -> tuple[bytes, list[Record]]:
         changes = {
@@ -166,7 +167,7 @@ class Contents:
             if not _holds_just(it, fields) and (change := _change(fields, access.read(it)))
         }
         for values in (change.values for change in changes.values()):
-            for key in [key for key in values if type(key) is str and _is_passing(values[key])]:
+            for key in [key for key in values if type(key) is str and drop(values[key])]:
                 del values[key]
         try:
             added = [(self._given[path].it, change.values) for path, change in changes.items()]
@@ -177,7 +178,15 @@ class Contents:
                 f"{self._blame(changes)} has changed in the loop, and could not be put back after "
                 f"a failure ({error}): set it before the loop, or keep it outside the model"
             ) from error
+        names = {
+            id(value): path + self._given[path].access.label.format(key)
+            for path, change in changes.items()
+            for key, value in change.values.items()
+            if type(key) is str and isinstance(value, Tensor)
+        }
         self.made, numbers = pickler.made, dict[int, int]()
+        for tensor in pickler.tensors if self.graphs.are_guarded else ():
+            self.graphs.guard(tensor, names.get(id(tensor), "a tensor that the state holds"))
 
         def record(path: str | None, tensor: Tensor) -> Record:
             place = self.storages.place_of(tensor, numbers) if layout.is_plain(tensor) else None
@@ -193,7 +202,10 @@ class Contents:
         return text, records + [record(*each) for each in tensors if not layout.is_hollow(each[1])]
 
     @torch.no_grad()
-    def set(self, saved: tuple[bytes, list[Record]], shown: Mapping[str, list[Tensor]]) -> None:
+    def set(
+        self, saved: tuple[bytes, list[Record]], shown: Mapping[str, list[Tensor]]
+    ) -> list[tuple[Any, Any]]:
+        """Returns each value that it has taken out of a field, with the one that it put there."""
         (text, records), loader = saved, self.storages.loader()
         records = [it for it in records if it.value is not None or it.path in self._objects]
         present = self.handles.present()
@@ -214,9 +226,13 @@ class Contents:
             return value.clone() if old is None else layout.local(old).copy_(layout.local(value))
 
         tensors = [put(*record) for record in reversed(records)][::-1]  # the given ones first
-        changes, hooks = unpickle(
-            text, lambda it: tensors[it] if isinstance(it, int) else self.find(it)
-        )
+
+        def resolve(key: int | str | tuple[str]) -> Any:
+            if isinstance(key, tuple):
+                return id(self.find(*key))
+            return tensors[key] if isinstance(key, int) else self.find(key)
+
+        (changes, hooks), swaps = unpickle(text, resolve), []
         for path in changes:
             self.find(path)
         for path, (it, access, fields) in self._given.items():
@@ -228,7 +244,9 @@ class Contents:
                     del fields[key]
             if _change(fields, now):
                 access.write(it, fields)
+                swaps += [(now[k], new) for k, new in fields.items() if now.get(k, new) is not new]
         self.handles.note_load(hooks, present)
+        return swaps
 
     def _savable(self, change: Change) -> Change:
         def can_save(value: Any) -> bool:
@@ -275,12 +293,10 @@ class Contents:
         return "a part of the model"
 
 
-def _is_passing(value: Any) -> bool:
-    """An attribute that holds one is put back as it was given. Elsewhere it becomes None."""
-    return isinstance(value, dist.Work) or str(type(value).__module__).startswith(PASSING)
-
-
-def _members(path: str, access: Access, held: Fields) -> Iterator[tuple[str, Any]]:
+def _members(path: str, it: Any, access: Access, held: Fields) -> Iterator[tuple[str, Any]]:
+    is_subclass = isinstance(it, list | dict | set | deque) and type(it).__module__ not in LIBRARIES
+    if is_subclass and type(it).__dictoffset__:
+        yield f"{path}.__dict__", vars(it)
     for number, (key, value) in enumerate(held.items() if access.label else ()):
         if type(value) not in ATOMS:
             yield path + access.label.format(key if isinstance(key, str) else number), value
@@ -330,15 +346,21 @@ def _changed(old: Fields, change: Change) -> Fields:
 class _Pickler(pickle.Pickler):
     def __init__(self, text: io.BytesIO, paths: dict[int, str], closures: Closures) -> None:
         super().__init__(text, protocol=5)
-        self._closures = closures
+        self._closures, self._handles = closures, set[int]()
         self._paths, self.tensors, self.made = paths, list[Tensor](), set[int]()
 
-    def persistent_id(self, value: Any) -> str | int | None:
+    def persistent_id(self, value: Any) -> str | int | tuple[str] | None:
+        if type(value) is int and value in self._paths:  # an `id`, which differs on a spare
+            return (self._paths[value],)
         return int(value) if type(value) is _Slot else self._paths.get(id(value))
 
     def reducer_override(self, value: Any) -> Any:
         self.made.add(id(value))
-        if isinstance(value, Change | Hook):
+        if isinstance(value, RemovableHandle):
+            self._handles.add(value.id)
+        if isinstance(value, Hook):  # these come last
+            return Hook, tuple(value._replace(has_handle=value.key in self._handles))
+        if isinstance(value, Change):
             return NotImplemented
         if isinstance(value, Tensor):
             return self._reduce_tensor(value)
@@ -346,7 +368,9 @@ class _Pickler(pickle.Pickler):
             return reduce_mesh(value)
         if isinstance(value, dist.ProcessGroup):
             return _group, (value.group_name,)
-        if _is_passing(value):
+        if isinstance(value, dist.Work):
+            return Finished, (list(getattr(value, "results", ())),)
+        if drop(value):
             return type(None), ()
         if isinstance(value, ModuleType):
             return importlib.import_module, (value.__name__,)
@@ -372,9 +396,11 @@ class _DataPickler(_Pickler):
 
     def reducer_override(self, value: Any) -> Any:
         home = type(value).__module__
-        is_foreign = access_to(value.__class__) is ATTRIBUTES and home not in LIBRARIES
-        is_unique = isinstance(value, (*TRAINED, Dataset, Iterator, RemovableHandle))
-        if is_unique or _is_passing(value) or (is_foreign and not is_programs(home)):
+        is_foreign = (
+            access_to(value.__class__) is ATTRIBUTES and home.partition(".")[0] not in LIBRARIES
+        )
+        is_unique = isinstance(value, (*TRAINED, DataLoader, Dataset, Iterator, RemovableHandle))
+        if is_unique or is_passing(value) or (is_foreign and not is_programs(home)):
             raise pickle.PicklingError
         return super().reducer_override(value)
 

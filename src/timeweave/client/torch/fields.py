@@ -43,7 +43,16 @@ _SETTINGS = {
 }
 _OF_LEAVES = "requires_grad", "grad", "_backward_hooks", "_post_accumulate_grad_hooks"
 LIBRARIES = sys.stdlib_module_names | {"torch", "numpy", "timeweave"}
-_PLAIN_MODULES = "torch.distributed.algorithms.ddp_comm_hooks", "torch.nn.utils"
+_PLAIN_MODULES = (  # whose objects hold values, and nothing of the process's
+    "torch.ao",
+    "torch.distributed.algorithms",
+    "torch.distributions",
+    "torch.nn.utils",
+    "torch.optim",
+    "torch.quasirandom",
+    "torch.utils.data.distributed",
+    "torch.utils.data.sampler",
+)
 
 
 class Access(NamedTuple):

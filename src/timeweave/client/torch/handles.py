@@ -2,11 +2,13 @@
 
 A spare is given such a hook, but not the flag or the handle that says so, and adds it again. So a
 hook that a load has brought gives way when the program adds its like. A program that means to have
-both shows that on a process which had the first all along, and is refused there.
+both shows that on a process which had the first all along, and is refused there. A function with
+other arguments is instead taken for a second hook, and refused where the first has been removed.
 """
 
 from __future__ import annotations
 
+import dis
 import sys
 from collections import Counter, OrderedDict
 from collections.abc import Iterable
@@ -24,11 +26,14 @@ from timeweave.errors import InputError
 class Hook(NamedTuple):
     table: dict[Any, Any]
     key: int
+    function: Any
     is_renewed: bool  # it has taken the place of its like before
+    has_handle: bool = False  # in the state, so that a spare can remove it too
 
 
 class Handles:
     def __init__(self) -> None:
+        self.lacking_flags: set[str] = set()
         self._first: dict[Any, int] = {}  # the first key of each kind of hook in each table
         self._loaded: dict[int, Hook] = {}  # by key
         self._brought: set[int] = set()  # the keys of those that this process did not have
@@ -48,7 +53,7 @@ class Handles:
                 for key, kind in kinds.items():
                     is_renewed = self._first.setdefault((id(table), kind), key) != key
                     is_renewed |= key in self._renewed
-                    hooks += [Hook(table, key, is_renewed)] if counts[kind] == 1 else []
+                    hooks += [Hook(table, key, new[key], is_renewed)] if counts[kind] == 1 else []
         self._tables = {hook.key: hook.table for hook in hooks}
         return hooks
 
@@ -65,14 +70,20 @@ class Handles:
     def _adding(self, handle: RemovableHandle) -> None:
         """PyTorch makes the handle, and then stores its argument `hook` under the handle's id."""
         table = handle.hooks_dict_ref()
-        for key in [key for key in self._loaded.keys() & table if self._loaded[key].table is table]:
-            old, new = table[key], sys._getframe(2).f_locals.get("hook")
+        for key in [key for key, it in self._loaded.items() if it.table is table]:
+            old, new = self._loaded[key].function, sys._getframe(2).f_locals.get("hook")
             if _kind(old) != _kind(new):
                 continue
-            if key in self._brought and key in self._renewed:
+            is_same = _held(old, int, float) == _held(new, int, float)
+            is_second = not (is_same or key in self._renewed or _may_change(new))
+            is_added = key in table and is_second and not self.lacking_flags
+            is_replaced = key not in table and (self._loaded[key].has_handle or not is_second)
+            if is_added or is_replaced:
+                pass  # a spare does the same
+            elif key in self._brought and key in self._renewed:
                 for each in table, *(extra() for extra in handle.extra_dict_ref):
                     each.pop(key, None)
-            elif key in self._brought and _held(old, int, float) == _held(new, int, float):
+            elif key in self._brought and is_same:
                 handle.id = key
             else:
                 raise InputError(
@@ -86,6 +97,15 @@ class Handles:
 def _kind(hook: Any) -> tuple[Any, ...]:
     """Its code, and the names that it holds, such as that of the weight which it prunes."""
     return _parts(hook)[0], *_held(hook, str)
+
+
+def _may_change(hook: Any) -> bool:
+    """Whether it may change its own numbers, which are then no arguments."""
+    if isinstance(hook, partial):
+        return _may_change(hook.func)
+    if not isinstance(hook, FunctionType):
+        return True
+    return any(step.opname == "STORE_DEREF" for step in dis.get_instructions(hook))
 
 
 def _held(hook: Any, *kinds: type) -> list[Any]:

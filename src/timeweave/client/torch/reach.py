@@ -142,7 +142,8 @@ class Reach:
             return
         if access is ATTRIBUTES:
             held, home = access.read(it), type(it).__module__
-            is_plain = is_programs(home) or home in LIBRARIES or id(it) in self._contents.trainers
+            is_plain = is_programs(home) or home.partition(".")[0] in LIBRARIES
+            is_plain |= id(it) in self._contents.trainers
             if not is_plain or any(isinstance(each, Thread) for each in held.values()):
                 return
             if holds_job(held) or self._runs_loop(it):  # it may count failures, for one

@@ -31,6 +31,7 @@ from timeweave.client.torch.census import all_instances
 from timeweave.client.torch.contents import Contents, Shown
 from timeweave.client.torch.fields import GENERATORS, TRAINED
 from timeweave.client.torch.layout import elements_id, local, storage_id
+from timeweave.client.torch.links import relink
 from timeweave.client.torch.pickling import CANNOT_PICKLE, Split, from_image, split, to_pieces
 from timeweave.client.torch.reach import Reach
 from timeweave.client.torch.unnamed import Strangers, adopt_kin
@@ -74,6 +75,7 @@ class Saver:
         roots = training.with_contents({f"state[{n!r}]": it for n, it in self._named.items()})
         for path, it in roots.items():
             training.refuse_unfit(path, it)
+        self._roots = list(roots.values())
         gc.unfreeze()
         gc.collect()
         self.trained = alive = all_instances(*TRAINED)
@@ -96,8 +98,9 @@ class Saver:
         reach.add(self.strangers.place_modules(), adders)
         self.strangers.accept()
         self._bulk, flags, self.uses = reach.bulk, Flags(adders), self._contents.uses
+        self._contents.handles.lacking_flags = flags.lacking
         self._bulk.check()
-        self.own = [*GLOBALS.values(), Entry(flags.get, flags.set)]
+        self.own = [*GLOBALS.values(), Entry(flags.get, flags.load)]
         self.own += (Entry(each.get, each.set) for each in self.uses)
         own = ways.pop(one_each, [])
         self.state, self.is_used = State(), False  # until then it is as it was given
@@ -112,7 +115,8 @@ class Saver:
     @contextmanager
     def watching(self) -> Iterator[None]:
         """For the objects and the hooks that the loop makes."""
-        with self.strangers.watching(), self._contents.handles.watching():
+        handles, graphs = self._contents.handles, self._contents.graphs
+        with self.strangers.watching(), handles.watching(), graphs.guarded(True):
             yield
 
     def image(self) -> list[np.ndarray]:
@@ -125,7 +129,8 @@ class Saver:
     def image_of_pass(self) -> np.ndarray:
         """Of what a pass can change. It may be taken and loaded within a step."""
         generators = [each.get() for name, each in GLOBALS.items() if name != "hooks"]
-        return np.concatenate(to_pieces((generators, self._contents.get({}))))
+        with self._contents.graphs.guarded(False):
+            return np.concatenate(to_pieces((generators, self._contents.get({}))))
 
     def undo_pass(self, image: np.ndarray) -> None:
         generators, contents = from_image(image)
@@ -199,7 +204,8 @@ class Saver:
         self._contents.set(contents, shown)  # so that each `load_state_dict` finds what it expects
         load(names := [name for name, it in self._named.items() if isinstance(it, kind)])
         loaded = self._texts(names)
-        self._contents.set(contents, shown)  # since they round moments, and replace what is shared
+        swaps = self._contents.set(contents, shown)  # as they round moments, and replace parts
+        relink(self._roots, swaps, self._contents.paths)
         # That has brought back this process's first values, which need not be the saved ones.
         undone = {
             key

@@ -8,11 +8,13 @@ is meant. A step must change nothing else of a stranger.
 from __future__ import annotations
 
 import copy
+import pickle
 import sys
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
+from random import SystemRandom
 from traceback import walk_stack
 from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary, WeakValueDictionary, ref
@@ -27,7 +29,7 @@ from xxhash import xxh3_64_intdigest
 from timeweave.client.torch import layout, training
 from timeweave.client.torch.census import after_each, all_instances
 from timeweave.client.torch.contents import Contents
-from timeweave.client.torch.fields import ATTRIBUTES, access_to
+from timeweave.client.torch.fields import ATTRIBUTES, GENERATORS, access_to
 from timeweave.errors import InputError
 
 SEARCH_SHARE = 0.002  # of the time, for finding objects that the loop has made
@@ -185,6 +187,7 @@ class Strangers:
         held |= {} if id(parameters) in self._fsdps else dict(parameters.items())
         held["shards"] = [each.sharded_param for each in training.fsdp_parameters(it)]
         marks = {name: list(self._numbers(value, DEPTH)) for name, value in held.items()}
+        marks |= {"training": [held["training"]]} if "training" in held else {}
         lasting = (it for it in buffers.items() if it[0] not in passing)
         marks |= {name: [None] for name, value in lasting if value is None}
         return {name: found for name, found in marks.items() if found}
@@ -195,6 +198,10 @@ class Strangers:
         elif isinstance(value, Tensor):
             if layout.has_bits(value) and not self._is_saved(value):
                 yield xxh3_64_intdigest(layout.bytes_of(layout.local(value)).data)
+        elif isinstance(value, torch.Generator):
+            yield from self._numbers(value.get_state(), 0)
+        elif isinstance(value, GENERATORS) and not isinstance(value, SystemRandom):
+            yield xxh3_64_intdigest(pickle.dumps(value))
         elif depth and isinstance(value, list | tuple | dict):
             members = list(value.values() if isinstance(value, dict) else value)
             for member in members[: training.MOST_SEARCHED]:

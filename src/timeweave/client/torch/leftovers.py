@@ -1,0 +1,81 @@
+"""What a step may leave on a module, though no other process could be given it as it is."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch import Tensor, nn
+from torch.utils.data import DataLoader
+
+from timeweave.errors import InputError
+
+# These end with their generation, or are made again when `step.is_restored`.
+PASSING = "timeweave.", "torch.utils.data.dataloader", "torch.distributed.pipelining"
+
+
+def is_passing(value: Any) -> bool:
+    """An attribute that holds one is put back as it was given. Elsewhere it becomes None."""
+    is_saved = isinstance(value, dist.Work | DataLoader | nn.Module)
+    return not is_saved and str(type(value).__module__).startswith(PASSING)
+
+
+def drop(value: Any) -> bool:
+    """Whether it is passing. A route or a call of experts then refuses to be used again."""
+    if (passes := is_passing(value)) and hasattr(value, "expire"):
+        value.expire()
+    return passes
+
+
+class Finished(dist.Work):  # type: ignore[misc]
+    """Stands for a call of a step that has committed."""
+
+    def __init__(self, results: list[Tensor]) -> None:
+        super().__init__()
+        self.results = results
+
+    def wait(self, timeout: object = None) -> bool:
+        return True
+
+    is_completed = is_success = wait
+
+    def exception(self) -> None:
+        return None
+
+    def result(self) -> list[Tensor]:
+        return self.results
+
+    def get_future(self) -> torch.futures.Future:
+        (future := torch.futures.Future()).set_result(self.results)
+        return future
+
+
+class Graphs:
+    """A tensor is saved without its graph, so no later step may go backward through that."""
+
+    def __init__(self) -> None:
+        self.are_guarded = False
+
+    @contextmanager
+    def guarded(self, are_guarded: bool) -> Iterator[None]:
+        before, self.are_guarded = self.are_guarded, are_guarded
+        try:
+            yield
+        finally:
+            self.are_guarded = before
+
+    def guard(self, tensor: Tensor, path: str) -> None:
+        def refuse(_: object) -> None:
+            if self.are_guarded:
+                raise InputError(
+                    f"a step has gone backward through {path}, whose graph an earlier step made "
+                    "and a failure would lose: detach it, or make those passes in one step"
+                )
+
+        with suppress(RuntimeError):  # as for a view whose base has changed, which autograd refuses
+            if (node := tensor.grad_fn) and __name__ not in node.metadata:
+                node.metadata[__name__] = path
+                node.register_prehook(refuse)
