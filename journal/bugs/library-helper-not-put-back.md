@@ -4,8 +4,8 @@ A tester, which is a model, found it. A `SobolEngine` and a distribution gave wr
 
 **Cause.** Objects of libraries were taken for constants, and only a container's items were read.
 
-**Fix.** The walk goes into the objects of PyTorch's packages that hold plain values, and into a container's attributes. An iterator in a container or in the program's own helper is refused.
+**Fix.** The walk goes into the objects of PyTorch's packages that hold plain values, and into a container's attributes. An iterator in a container or in the program's own helper is refused once it has moved.
 
-**Cost.** The iterator is refused at the start, even if no step uses it: a generator does not show whether it has moved.
+**Cost.** A generator is refused at the start, even if no step uses it, since it does not show whether it has moved.
 
 **Test.** `HasLibraryHelpersAndTablesById`, in `tests/torch_backend/`.

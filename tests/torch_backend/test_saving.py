@@ -236,11 +236,13 @@ def test_an_iterator_in_a_module_is_refused():
         Saver({"model": model}, None, None)
 
 
-def test_so_is_one_in_a_helper():
+def test_so_is_one_in_a_helper_once_it_has_moved():
     (model := torch.nn.Identity()).tally = keeping.Tally()
     model.tally.rates = iter([0.1, 0.2])
+    save(saver := Saver({"model": model}, None, None))
+    next(model.tally.rates)
     with pytest.raises(InputError, match=r"tally\.rates is an iterator"):
-        Saver({"model": model}, None, None)
+        save(saver)
 
 
 def test_a_backward_pass_through_an_earlier_steps_graph_is_refused():

@@ -230,7 +230,9 @@ def test_an_iterator_that_a_hook_names_is_refused():
     calls = itertools.count()
     (model := nn.Identity()).register_forward_hook(lambda *_: next(calls))
     with pytest.raises(InputError, match="calls is an iterator"):
-        saver_of(model)
+        saver = saver_of(model)
+        model(0)
+        save(saver)
 
 
 def test_a_spare_may_lack_a_closure_that_shared_a_hooks_variable():

@@ -50,7 +50,7 @@ from timeweave.client.torch.fields import (
     write_tensor,
 )
 from timeweave.client.torch.handles import Handles, Hook
-from timeweave.client.torch.leftovers import Finished, Graphs, drop, is_passing
+from timeweave.client.torch.leftovers import Finished, Graphs, Iterators, drop, is_passing
 from timeweave.client.torch.pickling import CANNOT_PICKLE, reduce_mesh, unpickle
 from timeweave.errors import InputError
 from timeweave.signals import raise_if_handlers
@@ -95,7 +95,7 @@ class Contents:
         self.storages = layout.Storages()
         self.made: set[int] = set()  # the ids of the other objects in the last image
         self.uses: list[UsedParameters] = []
-        self.handles, self.graphs = Handles(), Graphs()
+        self.handles, self.graphs, self.iterators = Handles(), Graphs(), Iterators()
         self.edges: list[tuple[str, Any]] = []  # the code and the trainers that it holds
         self.trainers: set[int] = set()  # by id
         self.reached: set[int] = set()  # likewise
@@ -145,7 +145,7 @@ class Contents:
             waiting += (members := list(_members(path, it, access, held)))
             is_own = access is not ATTRIBUTES or is_programs(type(it).__module__)
             for member in members if is_own or type(it) is SimpleNamespace else ():
-                training.refuse_iterator(*member)
+                self.iterators.note(*member)
 
     def add_reached(self, path: str, it: Any, access: Access) -> Iterator[tuple[str, Any]]:
         """Adds it alone. Returns what it holds."""
@@ -161,6 +161,7 @@ class Contents:
         return _members(path, it, access, held)
 
     def get(self, shown: Mapping[Hashable, Shown]) -> tuple[bytes, list[Record]]:
+        self.iterators.check()
         changes = {
             path: self._savable(change) if id(it) in self.reached else change
             for path, (it, access, fields) in self._given.items()

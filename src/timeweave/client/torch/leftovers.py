@@ -2,15 +2,18 @@
 
 from __future__ import annotations
 
+import pickle
+import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from typing import Any
+from typing import Any, NoReturn
 
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
 from torch.utils.data import DataLoader
 
+from timeweave.client.torch.pickling import CANNOT_PICKLE
 from timeweave.errors import InputError
 
 # These end with their generation, or are made again when `step.is_restored`.
@@ -28,6 +31,39 @@ def drop(value: Any) -> bool:
     if (passes := is_passing(value)) and hasattr(value, "expire"):
         value.expire()
     return passes
+
+
+def is_iterator(it: Any) -> bool:
+    is_builtin = type(it).__module__ in ("builtins", "itertools")
+    return is_builtin and isinstance(it, Iterator) and bool(getattr(it, "gi_frame", True))
+
+
+def refuse_iterator(path: str) -> NoReturn:
+    raise InputError(f"{path} is an iterator, which cannot be put back: keep a count")
+
+
+class Iterators:
+    """Each is refused once it has moved, or at once if it would not show that."""
+
+    def __init__(self) -> None:
+        self._given: dict[str, tuple[Any, bytes]] = {}
+
+    def note(self, path: str, it: Any) -> None:
+        if is_iterator(it):
+            self._given[path] = it, _position(path, it)
+
+    def check(self) -> None:
+        for path, (it, position) in self._given.items():
+            if _position(path, it) != position:
+                refuse_iterator(path)
+
+
+def _position(path: str, it: Any) -> bytes:
+    try:
+        with warnings.catch_warnings(action="ignore"):  # Python 3.14 pickles none of `itertools`
+            return pickle.dumps(it.__length_hint__() if hasattr(it, "__length_hint__") else it)
+    except CANNOT_PICKLE:
+        refuse_iterator(path)
 
 
 class Finished(dist.Work):  # type: ignore[misc]

@@ -21,7 +21,7 @@ from typing import Any
 from torch import Tensor, nn
 from torch.utils.data import Dataset, Sampler
 
-from timeweave.client.torch import layout, training
+from timeweave.client.torch import layout
 from timeweave.client.torch.adders import Adder
 from timeweave.client.torch.bulk import Bulk
 from timeweave.client.torch.closures import nested, running_cell
@@ -130,7 +130,7 @@ class Reach:
         home = vars(home) if type(home) is ModuleType else home
         if (key := (id(home), name)) not in self._seen:
             self._seen[key] = it = Variable(home, name)
-            training.refuse_iterator(f"{path}.{name}", it.read().get("value"))
+            self._contents.iterators.note(f"{path}.{name}", it.read().get("value"))
             self._take(f"{path}.{name}'s", it, Access(Variable.read, Variable.write, " {}"))
 
     def _object(self, path: str, it: Any) -> None:

@@ -18,6 +18,7 @@ from xxhash import xxh3_64
 from timeweave.client.recovery import gather, odd_ones
 from timeweave.client.torch.fields import attributes
 from timeweave.client.torch.layout import bytes_of, is_plain
+from timeweave.client.torch.leftovers import is_iterator, refuse_iterator
 from timeweave.errors import InputError, StateError
 
 COMPOSABLE = "torch.distributed._composable.replicate"
@@ -59,18 +60,13 @@ def refuse_unfit(path: str, it: Any) -> None:
             "changes the parameters: shard the optimizer with FSDP2 instead"
         )
     for name, value in vars(it).items() if isinstance(it, nn.Module | Optimizer) else ():
-        refuse_iterator(f"{path}.{name}", value)
+        if is_iterator(value):
+            refuse_iterator(f"{path}.{name}")
     if isinstance(it, nn.Module) and COMPOSABLE in (kind.__module__ for kind in type(it).__mro__):
         raise InputError(
             f"{path} has been through replicate(), which hides what a failed pass leaves: wrap it "
             "in DistributedDataParallel instead"
         )
-
-
-def refuse_iterator(path: str, it: Any) -> None:
-    is_builtin = type(it).__module__ in ("builtins", "itertools")
-    if is_builtin and isinstance(it, Iterator) and getattr(it, "gi_frame", True):
-        raise InputError(f"{path} is an iterator, which cannot be put back: keep a count")
 
 
 @contextmanager
