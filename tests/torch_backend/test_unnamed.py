@@ -18,6 +18,7 @@ from timeweave import InputError
 nn, pytestmark = torch.nn, test_saving.pytestmark
 
 CALLS, TOTAL, LOSSES = 0, np.zeros(1), []
+NOTES, LOOKUPS = [], []
 
 
 def saver_of(model):
@@ -333,3 +334,53 @@ def test_a_hooks_flag_is_cleared_when_the_hook_is_taken_away():
                 is_first = False
                 model.register_forward_hook(lambda layer, rows, out: 5 * out)
             assert model(1) == 30
+
+
+@pytest.mark.xfail(strict=True, reason="flags are looked for only one call away")
+def test_a_flag_that_is_two_calls_from_its_hook_is_cleared():
+    def equip():
+        attach(model, double)
+
+    images, is_equipped = save(saver := saver_of(model := nn.Identity())), False
+    for _ in range(2):
+        load(saver, images)
+        if not is_equipped:
+            is_equipped = True
+            equip()
+        assert model(1) == 2
+
+
+def attach(model, hook):
+    model.register_forward_hook(hook)
+
+
+def noting(layer, rows, out):
+    NOTES.append(out)
+    return len(NOTES)
+
+
+def test_a_hook_may_be_passed_to_a_function_that_adds_it():
+    is_attached = has_failed = False
+    images = save(saver := saver_of(model := nn.Identity()))
+    for tries in range(2):
+        load(saver, images)
+        assert has_failed == bool(tries)
+        if not is_attached:
+            if not has_failed:  # which has nothing to do with the hook
+                is_attached = has_failed = True
+            attach(model, noting)
+        assert model(0) == 1
+
+
+def looked_up(layer, rows, out):
+    LOOKUPS.append(out)
+
+
+@pytest.mark.xfail(strict=True, reason="the call that adds the hook does not name it")
+def test_the_globals_of_a_hook_that_the_loop_looks_up_are_put_back():
+    images = save(saver := saver_of(model := nn.Identity()))
+    for hook in [looked_up]:
+        model.register_forward_hook(hook)
+    model(0)
+    load(saver, images)
+    assert not LOOKUPS

@@ -10,7 +10,8 @@ from __future__ import annotations
 import dis
 import re
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
+from functools import cache
 from traceback import walk_stack
 from types import CodeType, FunctionType
 from typing import Any, NamedTuple
@@ -27,6 +28,7 @@ class Adder(NamedTuple):
     code: CodeType
     names: dict[str, Any]  # its globals
     homes: dict[str, Any]  # of its other variables that exist now, by name
+    helpers: Container[str] = ()  # the names of functions that add a hook, as PyTorch's do
 
     @property
     def path(self) -> str:
@@ -40,44 +42,76 @@ class Adder(NamedTuple):
                 start = None
             elif start:
                 yield step
-            elif _adds(step):
+            elif self._adds(step):
                 start = _place(step)
 
     def tested(self) -> Iterator[Variable]:
-        """The variables in the conditions around each such call, and in the last one before it."""
+        """The variables in the conditions that skip such a call, or return before it."""
         steps, lines = list(dis.get_instructions(self.code)), set[int]()
-        for call in filter(_adds, steps):
+        for call in filter(self._adds, steps):
             jumps = [it for it in steps if "_IF_" in it.opname and it.offset < call.offset]
-            around = [it for it in jumps if it.argval > call.offset]
-            lines |= {_place(it)[0] for it in around + jumps[-1:]}
+            for jump in jumps:
+                skipped = (it for it in steps if jump.offset < it.offset < jump.argval)
+                if any(it is call or it.opname.startswith("RETURN") for it in skipped):
+                    lines.add(_place(jump)[0])
         tests = (it for it in steps if _place(it)[0] in lines and it.opname.startswith("LOAD"))
         names = [it.argval for it in tests if type(it.argval) is str]
         for name in names:
-            yield (variable := Variable(self.homes.get(name, self.names), name))
-            it: Any = variable.read().get("value")
+            variable = Variable(self.homes.get(name, self.names), name)
+            if not (fields := variable.read()):
+                continue  # a flag has a value before the loop
+            yield variable
+            it = fields["value"]
             is_plain = access_to(it.__class__) is ATTRIBUTES and not isinstance(it, TRAINED)
             if is_plain and hasattr(it, "__dict__"):
                 yield from (Variable(it, attribute) for attribute in names)
 
+    def _adds(self, step: dis.Instruction) -> bool:
+        is_name = step.opname.startswith("LOAD") and step.opname != "LOAD_CONST"
+        return is_name and type(step.argval) is str and _is_adding(step.argval, self.helpers)
+
 
 def find_adders() -> list[Adder]:
-    def adds(code: CodeType, names: dict[str, Any]) -> bool:
-        return are_programs(names) and any(map(ADDS_HOOK.match, code.co_names))
-
-    found = []
-    for it in all_instances(FunctionType):
-        if adds(code := it.__code__, names := it.__globals__):
-            homes = dict(zip(code.co_freevars, it.__closure__ or (), strict=True))
+    """Those that call PyTorch, and their callers. A class stands for its `__init__`."""
+    functions = [
+        Adder(
+            code := it.__code__,
+            it.__globals__,
+            dict(zip(code.co_freevars, it.__closure__ or (), strict=True)),
+        )
+        for it in all_instances(FunctionType)
+        if are_programs(it.__globals__)
+    ]
+    running = [
+        Adder(code := frame.f_code, frame.f_globals, dict.fromkeys(_own_names(code), frame))
+        for frame, _ in walk_stack(sys._getframe())
+        if are_programs(frame.f_globals)
+    ]
+    helpers = {
+        (it.code.co_qualname.removesuffix(".__init__").rpartition(".")[2], it.names["__name__"])
+        for it in functions
+        if any(map(ADDS_HOOK.match, it.code.co_names))
+    }
+    found, instances = [], cache(all_instances)
+    for code, names, homes, _ in functions + running:
+        used = {*code.co_names, *_own_names(code)}
+        known = {
+            name
+            for name, home in helpers
+            if name in used
+            and home in (names["__name__"], getattr(names.get(name), "__module__", ""))
+        }
+        if known or any(map(ADDS_HOOK.match, code.co_names)):
             kind = names.get(code.co_qualname.rpartition(".")[0])
-            owners = all_instances(kind) if isinstance(kind, type) and code.co_argcount else []
+            owners = instances(kind) if isinstance(kind, type) and code.co_argcount else []
             if len(owners) == 1:
-                homes[code.co_varnames[0]] = {code.co_varnames[0]: owners[0]}
-            found.append(Adder(code, names, homes))
-    for frame, _ in walk_stack(sys._getframe()):
-        if adds(code := frame.f_code, frame.f_globals):
-            own = *code.co_varnames, *code.co_cellvars, *code.co_freevars
-            found.append(Adder(code, frame.f_globals, dict.fromkeys(own, frame)))
+                homes.setdefault(code.co_varnames[0], {code.co_varnames[0]: owners[0]})
+            found.append(Adder(code, names, homes, known))
     return sorted(found, key=lambda it: it.path)
+
+
+def _own_names(code: CodeType) -> tuple[str, ...]:
+    return *code.co_varnames, *code.co_cellvars, *code.co_freevars
 
 
 class Flags:
@@ -115,9 +149,8 @@ def _is_set(it: Variable, given: Fields) -> bool:
     return not (_is_clear(now := it.read()) and now == given)
 
 
-def _adds(step: dis.Instruction) -> bool:
-    is_load = step.opcode in dis.hasname and step.opname.startswith("LOAD")
-    return is_load and bool(ADDS_HOOK.match(step.argval))
+def _is_adding(name: str, helpers: Container[str]) -> bool:
+    return name in helpers or bool(ADDS_HOOK.match(name))
 
 
 def _place(step: dis.Instruction) -> tuple[int, int]:
