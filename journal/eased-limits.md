@@ -13,9 +13,9 @@ S is `silence_s`. Several arguments use one fact: until a host is heard again, a
 
 | # | Commit | What was added or eased | Outcome | Test or argument |
 |---|---|---|---|---|
-| L1 | 2acef345 | Half a cable is of no use | Open | `test_steps_go_out_by_one_port_and_come_in_by_the_other` |
+| L1 | 2acef345 | Half a cable is of no use | Open | The manual has the first promise again, and [the system does not keep it](bugs/two-half-cables.md): `test_steps_go_out_by_one_port_and_come_in_by_the_other` |
 | L2 | a9b4ba4b | After a harmless slowing, the 30 s run from the loss of a host | Impossible for a late loss, else open | Take a step that is slowed to 40 s, inside its limit. It must finish, so at 30 s it has not failed. If a host is lost at 31 s, the history is the same until then, so the error comes over 30 s after the slowing. For a loss shortly before 30 s: `test_so_does_one_that_loses_it_just_before_they_end` |
-| L3 | b996cf2c | `too slow` comes in 22 to 28 s, not 24 to 26. Past that, a step may finish while it moves | Open | The new range is inside the 30 s. But a spared step can still fail late: `test_a_call_that_slows_near_the_end_of_its_first_step_keeps_the_thirty_seconds` |
+| L3 | b996cf2c | `too slow` comes in 22 to 28 s, not 24 to 26. Past that, a step may finish while it moves | Open | The new range is inside the 30 s. But a spared step can still fail late: `test_a_port_that_all_but_stops_late_in_a_slow_first_step_fails_the_call_in_time` |
 | L4 | b996cf2c | A round trip of over 5 s, or trouble from before a restart, fails a step inside its limit | Open | `test_a_call_that_keeps_to_its_limit_behind_one_finishes`, and `test_a_pause_of_the_restarted_host_as_a_long_restart_ends_costs_no_error` |
 | L5 | a9b4ba4b | No 30 s behind a long queue | Restored | The exception was removed before 0.5.0. `tests/simulation/test_crawling_ports.py`. L4 is its cost |
 | L6 | 67d6e63d | A step's limit grows with the steps that share a host | Impossible | Thirty steps of 1.5 s that share one port need 45 s of it. In any order the last ends after its old limit of 30 s, with no fault. So either a healthy step fails, or the limit grows |
@@ -33,9 +33,9 @@ S is `silence_s`. Several arguments use one fact: until a host is heard again, a
 | L18 | ce49b340 | After a loss, a part of the old schedule runs unverified | Restored | Each host verifies its part: `test_survivors_never_run_a_part_that_fails_its_check` |
 | L19 | a9b4ba4b | With no controller, a submitted job's first short call of a kind is labelled after 1 s, and so is a call that has outgrown its schedule | Impossible | Both calls run, and are exact. Their own schedules are with the controllers, or unplanned. So they can wait, or run on another schedule, which must be labelled. Dropping the label would break the promise on fallbacks |
 | L20 | b5267f0a | A job that has reformed since a backup cannot reform after its restore | Impossible for a part of the job, else open | The silent ranks may have gone on in a generation that the backup lacks, so letting the rest go on could run the job twice. If every rank comes, that cannot be so: `test_a_job_that_has_reformed_since_the_backup_reforms_with_every_rank` |
-| L21 | b5594f3f | Delete `origin` after every rollback | Restored, but for two cases | Nothing is deleted now: `tests/control/test_snapshots.py`. Open: `test_nor_do_they_if_one_of_them_missed_its_admission_to_a_lost_generation`, and `test_a_launch_goes_on_once_though_its_hosts_caches_are_rolled_back_too` |
+| L21 | b5594f3f | Delete `origin` after every rollback | Restored, but for one case | Nothing is deleted now: `tests/control/test_snapshots.py`. Open: `test_a_launch_goes_on_once_though_its_hosts_caches_are_rolled_back_too` |
 | L22 | 74fe8a15 | A restore empties every `--data`, and not only the others' | No loss | The last folder was always to be replaced by the backup. The old words let a copy mix with a crash's files |
-| L23 | 8df83e2f | A lone controller cannot tell a foreign or old store. Revoke again after a restore. Growing voids grants | Partly restored; impossible; no loss | A foreign store is refused, unless 0.5.0 wrote it and so left no mark: `test_a_lone_controller_takes_another_clusters_data_only_if_told_to`. An old store of its own has the same bytes as a backup, which it must take. Revocations outlast a restore, except in `test_a_revocation_holds_though_only_a_silent_host_remembers_it`. Growing had always made a new secret |
+| L23 | 8df83e2f | A lone controller cannot tell a foreign or old store. Revoke again after a restore. Growing voids grants | Partly restored; impossible; no loss | A foreign store is refused, unless 0.5.0 wrote it and so left no mark: `test_a_lone_controller_takes_another_clusters_data_only_if_told_to`. An old store of its own has the same bytes as a backup, which it must take. Revocations outlast a restore, except in `test_a_revocation_outlasts_a_snapshot_that_only_a_silent_host_could_tell_of`. Growing had always made a new secret |
 | L24 | d7f553db | A closed subgroup's messages may be dropped | Restored | `test_a_parents_reform_hands_over_what_is_left_in_a_closed_subgroup` |
 | L25 | e64b9f59 | Keep the buffers of messages and collectives apart. The largest side goes on only if it has half of the group | Restored; impossible | They may share a buffer: `tests/client/simulation/test_buffers.py`. A step may have returned on the missing majority while a smaller side knows nothing of its verdict, so that side cannot go on unasked. `min_size` asks for it |
 | L26 | 907f8e36 | Once the program meets an exit's error, all of its messages fail | Open | `test_a_message_to_a_live_rank_follows_the_error_of_an_exit`. A fix must still tell the ranks that wait for a program which has given up |
@@ -45,7 +45,7 @@ S is `silence_s`. Several arguments use one fact: until a host is heard again, a
 | L30 | 176b6efd | Starting a call on a busy buffer can block | Open | `test_a_call_on_a_busy_buffer_starts_at_once` |
 | L31 | c4e13da3 | `counted` may be unknown. Only `run` admits ranks | Impossible | Suppose that all hosts which know a step's verdict are lost. The rest have seen the same whether it committed or not, so either answer is wrong in one case. And outside `run` the library does not hold the program's state, so it cannot know whether a newcomer's is current. [More](state.md) |
 | L32 | bd00bbce | Versions are deleted past a cap | Restored | `test_at_its_limit_the_leader_refuses_new_work_and_deletes_nothing` |
-| L33 | Not traced | `max_gbps` counts bytes on the wire, and steps passed it | Open | Counting the wire is stricter than counting the payload. Steps still pass it in `test_so_do_the_first_calls_of_new_groups_that_need_over_ten_seconds` and `test_a_hundred_groups_with_small_calls_keep_to_it` |
+| L33 | Not traced | `max_gbps` counts bytes on the wire, and not the payload | No loss | The ceiling protects a link, which carries bytes on the wire. The script that still measures 2.83 times the ceiling counts zeros before they are packed. With noise it measures 0.99. Two real excesses are fixed: `test_so_do_the_first_calls_of_new_groups_that_need_over_ten_seconds` and `test_a_hundred_groups_with_small_calls_keep_to_it` |
 | L34 | de4ef302 | The check's 10 s to go on leave out the time for which the driver holds back a survivor's agent | Impossible | Hold that agent back for 12 s. Its ranks cannot step without it, and an orderly restart may not evict them. So no step of the survivors comes in 10 s. Only that time is left out, and at most 22 s |
 | L35 | 809402ac | The check accepts a short call's label after 1 s, not 5 | No loss | It follows L19, and only for a submitted job within 10 s of a fault that can hide the leader. A missing label is caught as before |
 | L36 | 84ae5fff | The check accepts a label on a call of over 4 times its plan | No loss | Such a call runs on a schedule that was not made for it, so the label is true. The check also demands the label past 16 times |
