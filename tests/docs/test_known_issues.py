@@ -5,10 +5,12 @@ import re
 
 from tests.docs.pages import PAGES, ROOT, prose
 
+MARKS = {"xfail", "still_open"}
+
 
 def expected_failures(source):
-    """A mark is written out, or comes from a constant or a function of the same module."""
-    marks, tests = {"xfail"}, {}
+    """A mark is one of MARKS, or comes from a constant or a function of the same module."""
+    marks, tests = set(MARKS), {}
     for node in ast.parse(source).body:
         if isinstance(node, ast.FunctionDef) and node.name.startswith("test_"):
             applied = re.findall(r"applymarker\(.*", ast.unparse(node))
@@ -25,5 +27,5 @@ def mentions(code, names):
 def test_each_known_issue_has_a_test_and_each_such_test_is_listed():
     section = prose(PAGES[0]).partition("## Known issues")[2].partition("\n## ")[0]
     sources = (path.read_text() for path in ROOT.glob("tests/**/test_*.py"))
-    marked = {name for source in sources if "xfail" in source for name in expected_failures(source)}
+    marked = {name for it in sources if mentions(it, MARKS) for name in expected_failures(it)}
     assert set(re.findall(r"`(test_\w+)`", section)) == marked
