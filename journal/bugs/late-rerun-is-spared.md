@@ -12,6 +12,6 @@ Of simulated stories of a crawling port and a long restart, 7 of 120 were late w
 
 **Cost.** Beside any slow link, a restart that leaves a call of up to 8 s no time to show progress by 28 s fails it.
 
-**Left.** A host whose own queue holds 8 s heard of the failure at 31 and 33 s, in 2 of 300 stories.
+**Left.** A host whose own queue holds 8 s heard of the failure at 31 and 33 s, in 2 of 300 stories. In a third the rerun is still spared, and fails at 44 s.
 
 **Tests.** The first two of `tests/simulation/test_second_faults.py`.

@@ -10,5 +10,6 @@ One that has just woken may deny a trouble, but puts no date forward.
 
 **A wrong step.** With early probes, the root at first preferred a new cut to an older deafness, though the step was not spared.
 They also made a healthy long step on thin links send frames twice, so such a step now sends none.
+Gateway history 2041 also failed a step, with early probes and a further byte in each trouble. Thin ways now get no early probes, and that byte is gone. A history that turns on one byte passes only by luck.
 
 **Test.** `test_a_root_that_pauses_and_is_then_lost_forgets_no_fault`, of which the first two cases fail without the fix.

@@ -85,7 +85,9 @@ class Cuts:
         elif due_s > deaf.prompt_s + limits.PAUSE_S:
             deaf.small = _Tries(max(deaf.small.since_s, due_s))
 
-    def among(self, step: AnyStep, deaf_s: Mapping[int, float], now: float) -> dict[int, float]:
+    def among(
+        self, step: AnyStep, deaf_s: Mapping[int, float], now: float, is_spared: bool
+    ) -> dict[int, float]:
         """For how long each of these deaf peers has been cut off, if that is known."""
         deaf = self._deaf = defaultdict(_Deaf, {peer: self._deaf[peer] for peer in deaf_s})
         if not deaf:
@@ -98,7 +100,7 @@ class Cuts:
         if (doubted or padded) and now >= self._next_s:
             self._next_s = now
             for peer in sorted(doubted | padded):
-                self._probe(step, peer, now, peer in padded)
+                self._probe(step, peer, now, peer in padded, is_spared)
             self._next_s = max(self._next_s, now + 1.5 * limits.WATCH_S)  # every other look
         cut_s = {
             p: max(deaf[p].small.cut_s(s, now, LOSS_S), deaf[p].large.cut_s(s, now, LARGE_LOSS_S))
@@ -111,19 +113,24 @@ class Cuts:
         queued = (p for p, deaf in self._deaf.items() if now < deaf.queued_s + timing.TOO_OLD_S)
         self._context.site.steer.suspend_repairs([hosts[peer] for peer in queued])
 
-    def _probe(self, step: AnyStep, peer: int, now: float, wants_large: bool) -> None:
+    def _probe(
+        self, step: AnyStep, peer: int, now: float, wants_large: bool, is_spared: bool
+    ) -> None:
         site, roster, deaf = self._context.site, self._context.roster, self._deaf[peer]
-        fabric, salt = site.fabrics[step.summary.wiring], next(site.serials)
+        fabric = site.fabrics[step.summary.wiring]
         if not (paths := step.unanswered_paths(peer)):
             return
         out = paths[deaf.small.count % len(paths)]
-        if not (back := fabric.retrace(out, {}, salt)):
+        rate = timing.QUESTIONS_SHARE * (there := fabric.describe(out)).rate_bytes_per_s
+        cost_s = len(roster.hosts) * timing.QUESTION_BYTES / rate
+        if cost_s > timing.LEAST_GAP_S and not is_spared:  # frames need all of so thin a way
             return
-        way, there = fabric.way(out, salt) + fabric.way(back, salt), fabric.describe(out)
+        if not (back := fabric.retrace(out, {}, salt := next(site.serials))):
+            return
+        way = fabric.way(out, salt) + fabric.way(back, salt)
         site.post(way, probe := Probe(roster.id, peer, now + there.round_trip_s))
         deaf.small.count += 1
-        rate = timing.QUESTIONS_SHARE * there.rate_bytes_per_s
-        self._next_s += len(roster.hosts) * timing.QUESTION_BYTES / rate
+        self._next_s += cost_s
         gap_s = len(roster.hosts) * fabric.mtu / (LARGE_SHARE * there.rate_bytes_per_s)
         if wants_large and deaf.has_room and now > deaf.large_s + max(gap_s, LARGE_GAP_S):
             site.post_padded(way, probe)

@@ -26,7 +26,7 @@ from timeweave.protocol.exchange.exchange import Exchange
 from timeweave.protocol.exchange.experts.instalments import AnyStep
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.peers import Peer
-from timeweave.protocol.liveness.trouble import SILENT, Trouble, unless_starving, worst
+from timeweave.protocol.liveness.trouble import CUT, SILENT, SLOW, Trouble, unless_starving, worst
 from timeweave.remote.rendezvous import name_ranks
 
 
@@ -301,7 +301,7 @@ class Lookout:
         # The date of a longer step lags so far even while it moves well.
         well_s = 2 * limits.HIDING_S + timing.WARN_S if self._planned_s > limits.HIDING_S else 0.0
         is_probed = self._is_spared or now > self._date_s + max(limits.PROBED_S, well_s)
-        cut_s = self.cuts.among(self.step, silent_s if is_probed else {}, now)
+        cut_s = self.cuts.among(self.step, silent_s if is_probed else {}, now, self._is_spared)
         if not silent_s:
             return None
         if self._is_spared:
@@ -317,4 +317,4 @@ class Lookout:
         # If it reaches few or none, the fault is more likely its own.
         blamed = deaf[0] if len(deaf) == 1 and not self.cuts.is_own_fault else roster.me
         hosts, is_cut = (roster.hosts[blamed],), max(cut_s.values(), default=0) >= longest_s
-        return Trouble(now - longest_s, limits.DEAF_S, reason, hosts, is_cut=is_cut)
+        return Trouble(now - longest_s, limits.DEAF_S, reason, hosts, cause=CUT if is_cut else SLOW)

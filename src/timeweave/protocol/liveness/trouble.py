@@ -15,6 +15,7 @@ from timeweave.model.cause import Cause
 from timeweave.protocol.liveness.timing import MOST_SLACK_S
 
 SLOW, SILENT = Cause("slow"), Cause("silent")
+CUT = Cause("slow", links=("?",))  # no queue explains a deafness; clients get the links' real names
 
 
 class Trouble(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
@@ -24,7 +25,6 @@ class Trouble(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
     blamed: tuple[str, ...] = ()  # hosts that are silent, or that data does not reach
     slack_s: float = 0.0  # how much earlier it may have begun, since news of it took time
     cause: Cause = SLOW
-    is_cut: bool = False  # frames do not reach a host, and no queue explains that
 
     @property
     def earliest_s(self) -> float:
@@ -42,7 +42,7 @@ def shift(trouble: Trouble, by_s: float, lag_s: float = 0.0) -> Trouble:
 
 
 def unless_starving(deafness: Trouble | None) -> Trouble | None:
-    return deafness if deafness and deafness.is_cut else None
+    return deafness if deafness and deafness.cause == CUT else None
 
 
 def worst(troubles: Iterable[Trouble | None]) -> Trouble | None:
