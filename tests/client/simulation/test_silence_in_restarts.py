@@ -5,6 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from tests.client.simulation.programs import staged
+from tests.client.simulation.test_open_bugs import still_open
 from tests.promises.liveness import ROOT_SILENCE_SHARE, SHORT_PAUSE_SHARE, SILENCE_STRETCH_S
 from timeweave import CollectiveError
 
@@ -109,3 +110,11 @@ def test_a_short_pause_from_before_the_restart_costs_only_time(frozen, silence_s
         for each in victims:
             each.thaw()
         assert stage.results(programs) == [None] * 4
+
+
+@still_open("a new leader cannot tell a host that it has never heard from one that restarts")
+def test_the_limit_holds_though_the_leader_changes_too():
+    with staged(4) as stage:
+        programs, _ = frozen_before_a_restart(stage, "host", SILENCE_S, 0, 0.5)
+        stage.cluster.kill_leader()
+        assert [error.ranks for error in stage.results(programs[:3], SILENCE_S + 9)] == [(3,)] * 3

@@ -80,3 +80,18 @@ def test_an_orderly_restart_at_that_moment_is_not_taken_for_a_crash(leaderless_s
         stage.kernel.run(leaderless_s)
         stage.cluster.elect()
         assert stage.results(programs) == [(0, 2, 3, 4)] * 4
+
+
+@pytest.mark.parametrize("agent", ["restarts", "pauses"])
+def test_a_paused_rank_is_awaited_though_the_new_leader_has_not_heard_its_agent(agent):
+    with staged(5) as stage:
+        programs, own = await_a_leader_in_a_reform(stage), stage.cluster.agents["h4"]
+        programs[3].freeze()
+        own.freeze() if agent == "pauses" else stage.cluster.restart_agent("h4", away_s=10)
+        stage.kernel.run(3)
+        stage.cluster.elect()
+        stage.kernel.run(10)
+        if agent == "pauses":
+            own.thaw()
+        programs[3].thaw()
+        assert stage.results(programs) == [(0, 2, 3, 4)] * 4

@@ -8,6 +8,7 @@ from __future__ import annotations
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from itertools import islice
 from math import inf
 
 from cachetools import LRUCache, TTLCache
@@ -18,12 +19,13 @@ from timeweave.control.groups.deaths import Deaths
 from timeweave.control.groups.generations import Absent, Record
 from timeweave.control.groups.presence import HOLDING_LIFE_S, MAX_GROUPS, Sightings
 from timeweave.model.custody import Number
-from timeweave.model.membership import SILENCE_S, Member
-from timeweave.remote.rendezvous import PAUSE_S, POLL_S, RESTING, Join, Seated, launch_name
+from timeweave.model.membership import CONFIDANTS, SILENCE_S, Member
+from timeweave.remote.rendezvous import PAUSE_S, POLL_S, RESTING, Anchor, Join, Seated, launch_name
 
 SIGN_LIFE_S = 2 * POLL_S
 UNTOLD_S = 7.5  # for ranks whose call is held up, until their agents have been told of the reform
 ATTACHING_S = 1.0  # from a generation's forming until its agents know of it
+MOST_KNOCKS = 8  # hosts of one group that an agent tries at once
 
 
 def is_rootless(record: Record, failed: Iterable[Join]) -> bool:
@@ -47,6 +49,32 @@ class Attendance:
         self._held_up_s: TTLCache[tuple[str, int, tuple[int, ...]], float]
         self._held_up_s = TTLCache(MAX_GROUPS, UNTOLD_S, time.monotonic)
         self._restarted: LRUCache[tuple[str, int], dict[str, set[int]]] = LRUCache(MAX_GROUPS)
+        self._crashed: LRUCache[int, None] = LRUCache(MAX_GROUPS)  # agents, by other agents' word
+
+    def to_try(self, record: Record, agent: int) -> list[Anchor]:
+        """The members' agents that this leader has never heard, which may have crashed unseen.
+
+        Only their confidants can tell that from a restart of which the last leader had heard.
+        """
+        members = record.membership.members
+        is_confidant = any(each.incarnation == agent for each in members[:CONFIDANTS])
+        if not is_confidant or time.monotonic() > self._term_s + 2 * PAUSE_S:
+            return []
+        unheard = (
+            Anchor(each.host, each.incarnation)
+            for each in members
+            if each.host and self._sightings.heard_s(each.host) == -inf
+            if not self._has_ended(each)
+        )
+        return list(islice(unheard, MOST_KNOCKS))
+
+    def note_crashed(self, agents: Iterable[int]) -> None:
+        """That says nothing of their ranks, which may have told the last leader that they live."""
+        self._crashed.update(dict.fromkeys(agents))
+
+    def _has_ended(self, member: Member) -> bool:
+        agent = member.incarnation
+        return agent in self._crashed or self._deaths.has_ended(agent, for_s=0)
 
     def note_forming(self, group: str) -> None:
         self._formed_s[group] = time.monotonic()
@@ -140,7 +168,7 @@ class Attendance:
             is_heard = time.monotonic() < self._sightings.heard_s(member.host) + 2 * old.silence_s
             if is_calm or is_heard:
                 alive.update(set(self._holders(record, member, pause_s * is_calm)) - troubled)
-            if is_calm and not self._deaths.has_ended(member.incarnation, for_s=0):
+            if is_calm and not self._has_ended(member):
                 is_unheard = may_be_unheard and self._sightings.heard_s(member.host) < since_s
                 is_unheard |= self._deaths.is_newly_replaced(member.host, member.incarnation)
                 if is_unheard or (is_planned and quiet_s < PAUSE_S):

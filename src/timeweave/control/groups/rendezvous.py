@@ -236,7 +236,11 @@ class Rendezvous:
         now = time.monotonic()
         anchors = [each.hear(presence, now) for each in self._vigils_on(presence.host)]
         ended = sorted({seat.group for seat in disturbed if seat.ended})
-        anchors += (each.muster.hear(presence) for each in map(self._meetings.get, ended) if each)
+        self._attendance.note_crashed(presence.crashed)
+        for each in filter(None, map(self._meetings.get, ended)):
+            anchors.append(each.muster.hear(presence))
+            if each.record and each.broken:
+                anchors += self._attendance.to_try(each.record, presence.incarnation)
         return PresenceAnswer(abandoned, merged(filter(None, anchors)), unsaved)
 
     def _vigils_on(self, host: str) -> list[Vigil]:

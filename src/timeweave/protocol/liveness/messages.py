@@ -66,6 +66,12 @@ class Leaving(Datagram, tag=32):
     """From a relay, along the ways that it has lately served: its agent restarts in good order."""
 
 
+class Stopping(Datagram, tag=36):
+    """To an agent's confidants: its host is about to refuse connections, and has not crashed."""
+
+    incarnation: int
+
+
 class Dial(Datagram, tag=34):
     """To the last relay of a way: send the scout back if the host at the way's end accepts."""
 
@@ -80,4 +86,4 @@ class FullPacket(Datagram, tag=35):
     padding: bytes = b""
 
 
-PeerMessage = Ping | Pong | Knock | Leaving | Dial | FullPacket
+PeerMessage = Ping | Pong | Knock | Leaving | Stopping | Dial | FullPacket
