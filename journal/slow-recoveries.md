@@ -26,3 +26,8 @@ One of two uplinks was cut in simulated fabrics of four racks, each with other h
 | 2 | 71 | 1, in which no chain of hosts worked in both directions | 7.8 s |
 
 A random detour has at most two relays. Of 925 more fabrics with two hosts in a rack, none that was still connected needed three.
+
+## Seed 88002 again
+
+It ran with `--limit-s 170`, on four cores of a full machine: 24 faults, 1,024 steps, no wrong answer, errors within 3.1 s, going on within 5.0 s.
+It failed `late_ranks_told`: a spare heard of the end after 151 s, where the check allows 30. An earlier try was cut off by its time limit, probably in the same wait.
