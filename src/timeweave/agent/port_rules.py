@@ -16,9 +16,10 @@ import struct
 import subprocess
 from collections.abc import Mapping
 from contextlib import suppress
-from ipaddress import IPv4Address, IPv4Interface
+from ipaddress import IPv4Address, IPv4Interface, IPv4Network
 from pathlib import Path
 
+from timeweave.model.addresses import PORT_RULE_PRIORITY
 from timeweave.model.routes import RouteTable
 from timeweave.model.topology import Topology
 from timeweave.remote.addressing import interfaces
@@ -27,6 +28,7 @@ log = logging.getLogger(__name__)
 
 FIRST_TABLE = 7421_000  # plus the interface's index: clear of any table that people number by hand
 PRIORITY = 32000  # after the operator's own rules, and before the main table
+JOINING = "priority", str(PORT_RULE_PRIORITY - 1), "protocol", "74"  # which marks them as ours
 _SETTINGS = Path("/proc/sys/net/ipv4/conf")
 _ARP = 0x0806
 
@@ -44,6 +46,42 @@ def separate_ports(topology: Topology, table: RouteTable, host: int) -> bool:
     except (OSError, subprocess.SubprocessError) as error:
         log.warning("cannot ask iproute2 where the ports lead", extra={"error": str(error)})
         return True
+
+
+def join_ports(sending: str, receiving: str) -> None:
+    """Make one port's addresses leave by another. Each port is given by one of its addresses.
+
+    It touches only those of the address plan, which no other program uses.
+    """
+    fields = {"sending": sending, "receiving": receiving}
+    try:
+        rules = _rules("priority", str(PORT_RULE_PRIORITY))
+        tables = {its: rules[net] for its in fields.values() for net in rules if _has(net, its)}
+        old, new = tables[receiving], tables[sending]
+        for source in (source for source in rules if rules[source] == old):
+            _ip("rule", "add", "from", source, "table", new, *JOINING).check_returncode()
+    except (OSError, subprocess.SubprocessError, LookupError, ValueError):
+        log.warning("joining two half ports needs installed routes and CAP_NET_ADMIN", extra=fields)
+    else:
+        log.warning("joined a port that only sends to one that only receives", extra=fields)
+
+
+def part_ports() -> None:
+    """Undo `join_ports`, whichever agent called it."""
+    with suppress(OSError, subprocess.SubprocessError, ValueError):
+        for source, table in _rules(*JOINING).items():
+            _ip("rule", "del", "from", source, "table", table, *JOINING)
+
+
+def _rules(*selectors: str) -> dict[str, str]:
+    """The table of each source prefix."""
+    listed = json.loads(_ip("-json", "rule", "list", *selectors).stdout)
+    plain = (rule for rule in listed if rule.get("src", "all") != "all" and "table" in rule)
+    return {f"{rule['src']}/{rule.get('srclen', 32)}": rule["table"] for rule in plain}
+
+
+def _has(prefix: str, address: str) -> bool:
+    return IPv4Address(address) in IPv4Network(prefix, strict=False)
 
 
 def _peers(topology: Topology, table: RouteTable, host: int) -> dict[str, set[str]]:

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import uvloop
 
+from timeweave.agent.crossover import Crossover
 from timeweave.agent.door import Door
 from timeweave.agent.ecmp.dialer import Dialer
 from timeweave.agent.ecmp.messages import PREFIX as STEERING_PREFIX
@@ -129,6 +130,8 @@ async def _serve(
     packets.listen(on_datagram)
     door.open(node, errands.prepare)
     thrift = loop.create_task(give_back_forever(lambda: node.site.recent.counters.steps))
+    crossover = Crossover(node.services.peers, errands.directory)
+    crossing = loop.create_task(crossover.run())
     gc.freeze()  # so that no collection in the middle of a step has much to scan
     gc.set_threshold(20_000)
     log.info("ready", extra={"port": registration.port, "incarnation": incarnation})
@@ -137,6 +140,8 @@ async def _serve(
     await asyncio.gather(errands.take_leave(), door.see_out())
     node.leave()
     thrift.cancel()
+    crossing.cancel()
+    crossover.close()
     dialer.close()
 
 

@@ -17,6 +17,7 @@ from timeweave.model.routes import Route, RouteTable, Tree
 from timeweave.model.topology import Topology
 
 DEFAULT_BASE = "10.128.0.0"
+PORT_RULE_PRIORITY = 1000  # of the routing rules by which a source address picks its port
 CLASS_SLOTS = 256  # fixed, so that an agent can number its routes without building every tree
 PRIVATE_NETWORKS = tuple(
     map(IPv4Network, ("10.0.0.0/8", "100.64.0.0/10", "172.16.0.0/12", "192.168.0.0/16"))

@@ -6,10 +6,9 @@ import zlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 
-from timeweave.model.addresses import AddressPlan, dotted
+from timeweave.model.addresses import PORT_RULE_PRIORITY, AddressPlan, dotted
 
 FIRST_PORT_TABLE = 1000  # clear of the kernel's own table numbers
-PORT_RULE_PRIORITY = 1000
 
 NODE_SYSCTLS = {"ipv4.conf.all.rp_filter": 0, "ipv4.conf.default.rp_filter": 0}
 FORWARDING = {"ipv4.ip_forward": 1}

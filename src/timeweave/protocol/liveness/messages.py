@@ -86,4 +86,12 @@ class FullPacket(Datagram, tag=35):
     padding: bytes = b""
 
 
-PeerMessage = Ping | Pong | Knock | Leaving | Stopping | Dial | FullPacket
+class Circuit(Datagram, tag=37):
+    """The same, to learn which of its ports send and which receive."""
+
+    round: int
+    turn: str  # the other host
+    ports: tuple[int, int]  # by which it leaves and returns
+
+
+PeerMessage = Ping | Pong | Knock | Leaving | Stopping | Dial | FullPacket | Circuit

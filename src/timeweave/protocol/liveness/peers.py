@@ -21,6 +21,7 @@ from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.knocks import Knocks
 from timeweave.protocol.liveness.messages import (
     Agent,
+    Circuit,
     Dial,
     Doubts,
     FullPacket,
@@ -367,6 +368,7 @@ class Peers:
         self.knocks = Knocks(site, clock)
         self.unanswering: set[Peer] = set()
         self.stopped: FIFOCache[int, None] = FIFOCache(REMEMBERED_STOPS)  # agents, in good order
+        self.on_circuit: Callable[[Circuit], None] = lambda _: None
         self._peers: dict[Agent, Peer] = {}
         self._ways: dict[str, Way | None] = {}
         self._direct: dict[str, Path] = {}  # the paths of those with no relay, where known
@@ -455,6 +457,8 @@ class Peers:
                 self.deaf_s = -inf
             case Stopping(incarnation):
                 self.stopped[incarnation] = None
+            case Circuit():
+                self.on_circuit(message)
             case Leaving():
                 self._relay_left_s = arrived_s
                 for each in self._peers.values():
