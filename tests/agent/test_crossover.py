@@ -58,13 +58,13 @@ def test_two_half_ports_are_joined_for_as_long_as_nothing_else_works(tmp_path):
         bed.fault(Fault("pause-host", host="h1", duration_s=6))
         run_checked(groups, "all-to-all", 1, 5000)
 
-        halve(bed, "h2", deaf=4, mute=5)
+        halve(bed, "h0", deaf=0, mute=1)  # the root, whose datagrams find a way by themselves
         for step, collective in enumerate(["all-to-all", "all-gather", "reduce-scatter"], 2):
             run_checked(groups, collective, step, 5000)
-        assert is_joined(bed, "h2")
+        assert is_joined(bed, "h0")
 
-        heal(bed, "h2")
-        eventually(lambda: not is_joined(bed, "h2"))
+        heal(bed, "h0")
+        eventually(lambda: not is_joined(bed, "h0"))
         run_checked(groups, "all-to-all", 5, 5000)
         logs = sorted(bed.folder.glob("logs/agent*"))
-        assert ["joined a port" in log.read_text() for log in logs] == [False, False, True]
+        assert ["joined a port" in log.read_text() for log in logs] == [True, False, False]

@@ -1,9 +1,9 @@
 """Joins a port that only sends to one that only receives, if a host has nothing better.
 
 An address leaves by the port at which it is reached, so TCP needs both directions of one cable.
-While a peer is silent, the agent sends itself datagrams by way of other hosts. If the only ones to
-return leave by one port and come in by another, a routing rule makes the second port's addresses
-leave by the first. The rest of the agent then sees one whole cable.
+While a peer is silent or a fault holds up a call, the agent sends itself datagrams by way of other
+hosts. If the only ones to return leave by one port and come in by another, a routing rule makes the
+second port's addresses leave by the first. The rest of the agent then sees one whole cable.
 """
 
 from __future__ import annotations
@@ -12,11 +12,13 @@ import asyncio
 import random
 import time
 from collections import defaultdict
+from collections.abc import Collection
 from contextlib import suppress
 from itertools import permutations
 
 from timeweave.agent import port_rules
 from timeweave.agent.lanes import Directory
+from timeweave.agent.presence import Holder
 from timeweave.agent.threads import crew
 from timeweave.model.addresses import reverse
 from timeweave.model.routes import Route
@@ -34,7 +36,8 @@ Ports = tuple[int, int]  # the one out and the one in, each named by its link ou
 
 
 class Crossover:
-    def __init__(self, peers: Peers, directory: Directory) -> None:
+    def __init__(self, peers: Peers, directory: Directory, clients: Collection[Holder]) -> None:
+        self._clients = clients
         self._peers, self._site, self._directory = peers, peers.site, directory
         self._wiring = self._site.fabric.topology.wiring
         self._round = 0
@@ -100,7 +103,8 @@ class Crossover:
         self._lapses += bool(self._joined)
         since_s, fabric = time.monotonic() - SILENT_S, self._site.fabric
         silent = [peer.agent[0] for peer in self._peers.unanswering if peer.heard_s < since_s]
-        if not (silent or self._joined) or len(self._ports) < 2:
+        is_due = silent or self._joined or any(each.troubled for each in self._clients)
+        if not is_due or len(self._ports) < 2:
             self._note_whole(self._round)
             return
         turns, hosts = {self._turn}, fabric.topology.names[: fabric.table.host_count]

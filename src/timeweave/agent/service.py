@@ -130,7 +130,7 @@ async def _serve(
     packets.listen(on_datagram)
     door.open(node, errands.prepare)
     thrift = loop.create_task(give_back_forever(lambda: node.site.recent.counters.steps))
-    crossover = Crossover(node.services.peers, errands.directory)
+    crossover = Crossover(node.services.peers, errands.directory, door.connections)
     crossing = loop.create_task(crossover.run())
     gc.freeze()  # so that no collection in the middle of a step has much to scan
     gc.set_threshold(20_000)
