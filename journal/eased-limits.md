@@ -13,7 +13,7 @@ S is `silence_s`. Several arguments use one fact: until a host is heard again, a
 
 | # | Commit | What was added or eased | Outcome | Test or argument |
 |---|---|---|---|---|
-| L1 | 2acef345 | Half a cable is of no use | Open | The manual has the first promise again, and [the system does not keep it](bugs/two-half-cables.md): `test_steps_go_out_by_one_port_and_come_in_by_the_other` |
+| L1 | 2acef345 | Half a cable is of no use | Partly restored, else open | [An agent that may add routing rules joins the two halves](bugs/two-half-cables.md). Open without that right, without installed routes, and on separate rails: `test_steps_go_out_by_one_port_and_come_in_by_the_other` |
 | L2 | a9b4ba4b | After a harmless slowing, the 30 s run from the loss of a host | Impossible for a late loss, else open | Take a step that is slowed to 40 s, inside its limit. It must finish, so at 30 s it has not failed. If a host is lost at 31 s, the history is the same until then, so the error comes over 30 s after the slowing. For a loss shortly before 30 s: `test_so_does_one_that_loses_it_just_before_they_end` |
 | L3 | b996cf2c | `too slow` comes in 22 to 28 s, not 24 to 26. Past that, a step may finish while it moves | Open | The new range is inside the 30 s. But a spared step can still fail late: `test_a_port_that_all_but_stops_late_in_a_slow_first_step_fails_the_call_in_time` |
 | L4 | b996cf2c | A round trip of over 5 s, or trouble from before a restart, fails a step inside its limit | Open | `test_a_call_that_keeps_to_its_limit_behind_one_finishes`, and `test_a_pause_of_the_restarted_host_as_a_long_restart_ends_costs_no_error` |
