@@ -25,7 +25,8 @@ from timeweave.remote.rendezvous import PAUSE_S, POLL_S, RESTING, Anchor, Join, 
 SIGN_LIFE_S = 2 * POLL_S
 UNTOLD_S = 7.5  # for ranks whose call is held up, until their agents have been told of the reform
 ATTACHING_S = 1.0  # from a generation's forming until its agents know of it
-MOST_KNOCKS = 8  # hosts of one group that an agent tries at once
+MOST_KNOCKS = 4  # hosts of one group that an agent tries at once
+KNOCKS_LIFE_S = 0.9  # of a list of those: just under the time between an agent's reports
 
 
 def is_rootless(record: Record, failed: Iterable[Join]) -> bool:
@@ -50,6 +51,8 @@ class Attendance:
         self._held_up_s = TTLCache(MAX_GROUPS, UNTOLD_S, time.monotonic)
         self._restarted: LRUCache[tuple[str, int], dict[str, set[int]]] = LRUCache(MAX_GROUPS)
         self._crashed: LRUCache[int, None] = LRUCache(MAX_GROUPS)  # agents, by other agents' word
+        self._to_try: TTLCache[tuple[str, int], list[Anchor]]  # one look serves many reports
+        self._to_try = TTLCache(MAX_GROUPS, KNOCKS_LIFE_S, time.monotonic)
 
     def to_try(self, record: Record, agent: int) -> list[Anchor]:
         """The members' agents that this leader has never heard, which may have crashed unseen.
@@ -57,8 +60,8 @@ class Attendance:
         Only their confidants can tell that from a restart of which the last leader had heard.
         """
         members = record.membership.members
-        is_confidant = any(each.incarnation == agent for each in members[:CONFIDANTS])
-        if not is_confidant or time.monotonic() > self._term_s + 2 * PAUSE_S:
+        confidants = [each.incarnation for each in members[:CONFIDANTS]]
+        if agent not in confidants or time.monotonic() > self._term_s + 2 * PAUSE_S:
             return []
         unheard = (
             Anchor(each.host, each.incarnation)
@@ -66,7 +69,11 @@ class Attendance:
             if each.host and self._sightings.heard_s(each.host) == -inf
             if not self._has_ended(each)
         )
-        return list(islice(unheard, MOST_KNOCKS))
+        key = record.membership.group, record.membership.generation
+        if (anchors := self._to_try.get(key)) is None:
+            anchors = self._to_try[key] = list(islice(unheard, CONFIDANTS * MOST_KNOCKS))
+        start = confidants.index(agent) * MOST_KNOCKS % max(len(anchors), 1)  # each has its share
+        return (anchors[start:] + anchors[:start])[:MOST_KNOCKS]
 
     def note_crashed(self, agents: Iterable[int]) -> None:
         """That says nothing of their ranks, which may have told the last leader that they live."""
