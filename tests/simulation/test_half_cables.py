@@ -7,7 +7,7 @@ from tests.simulation.test_ports_and_relays import on_two_rails
 from tests.simulation.test_promises import finish
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="on separate rails, answers return by the same one")
+@pytest.mark.xfail(strict=True, raises=Violation, reason="answers return by the same rail")
 def test_steps_go_out_by_one_port_and_come_in_by_the_other():
     job = on_two_rails()
     names = list(map(job.network.topology.link_name, range(len(job.network.factor))))
