@@ -10,6 +10,8 @@ Found by a tester, a model that had written none of the code.
 
 Two ways were later tried in simulation: holding `apply` until the copy exists, and a second commit that confirms the new shard's copy. Each still repeated the step.
 
-No protocol can make the lost rank's `apply` run only once. The survivors see the same whether its host died just before `apply`, or just after it and before sending a byte. In the first case `apply` must run for that shard, so it runs again in the second. Only the survivors' repeat could be spared, by copying the update, and that would give a wrong shard wherever `apply` reads what `compute` left in a variable.
+No protocol can make the lost rank's `apply` run only once. The survivors see the same whether its host died just before `apply`, or just after it and before sending a byte. In the first case `apply` must run for that shard, so it runs again in the second. Only the survivors' repeat could be spared. Copying the update would do that, but would give a wrong shard wherever `apply` reads what `compute` left in a variable.
+
+The test counts a survivor's repeats, which that proof does not cover. A tester, a model, named three ways that are yet to be tried, all of which a program must ask for: replaying the last step's messages to the spare, copying the update, and a hook that runs once a step cannot be undone.
 
 **Test.** `test_no_step_of_a_sharded_job_is_applied_twice` in `tests/client/simulation/test_custody.py`.

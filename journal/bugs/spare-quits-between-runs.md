@@ -6,6 +6,6 @@ Found by a tester, a model that had written none of the code.
 
 **Cause.** It had the limit of a late replacement, which must hear of its job's end within 30 s.
 
-**Fix.** While members live, a spare waits for half of `rejoin_timeout_s`, unless they call `connect` and so wait for it. Some limit must stay, since members may live on after their only run. The cost is that such a job's spares exit later. A replacement in a job without spares keeps the 20 s.
+**Fix.** None; this is open. In one try a spare waited for half of `rejoin_timeout_s`. It then heard of a finished job's end after 151 s, which broke the 30 s of `late_ranks_told`, so that was undone. Members that live on look the same whether or not another run will come. `test_a_spare_hears_of_the_end_within_30_s_though_the_members_live_on` now holds the limit.
 
 **Test.** `test_a_spare_outlasts_a_long_rest_after_the_first_run` in `tests/client/simulation/test_runs.py`.

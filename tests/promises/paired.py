@@ -3,8 +3,8 @@
 python -m tests.promises.paired run out/paired --faults 100 --seed 1
 
 Each step is an all-to-all of random data that depends on the whole state, so every shard at every
-step has one right value. A shard is lost only if both of its holders are killed, with no step
-committed in between.
+step has one right value. A shard is lost only if both of its holders are killed in one episode,
+with no step committed in between.
 """
 
 from __future__ import annotations
@@ -113,7 +113,7 @@ class Holders:
 
     def note(self, event: Event) -> None:
         if event["what"] == "episode":
-            self.have_lost_a_shard = False
+            self.have_lost_a_shard, self._alone = False, {}
         elif event["what"] == "computes":
             last, generation = self._hosts.get(event["rank"], event), event["generation"]
             if generation == last["generation"] and event["step"] > last["step"]:

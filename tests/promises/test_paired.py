@@ -43,7 +43,8 @@ def test_a_job_may_go_back_one_step_and_to_its_checkpoint_if_both_holders_die():
 
 def test_other_pairs_of_deaths_excuse_no_checkpoint():
     a_commit = *shown("computes", 5, 1), *shown("computes", 6, 1)
-    for events in [killed("h1")], [killed("h4")], [*a_commit, killed("h2")]:
+    later = {"what": "episode"}, killed("h2")
+    for events in [killed("h1")], [killed("h4")], [*a_commit, killed("h2")], later:
         assert "loaded its checkpoint" in violations(*events, LOADED)[0]
 
 

@@ -23,12 +23,8 @@ class Overtaken(Exception):
 
 
 def longest_rest_s(request: Join, run: int, rejoin_timeout_s: float) -> float:
-    """For how long after this run ranks that live on may yet begin another.
-
-    Most jobs have only one run, and their spares should not outstay it for long.
-    """
-    share = 1 if run else bool(request.spares) / 2
-    return max(LEAST_REST_S, request.patience_s / 2, rejoin_timeout_s * share)
+    """For how long after this run ranks that live on may yet begin another."""
+    return max(LEAST_REST_S, request.patience_s / 2, rejoin_timeout_s if run else 0)
 
 
 class Idle:

@@ -67,6 +67,7 @@ Update = TypeVar("Update")
 MAX_FAILURES = 20  # in a row with no step between, which no passing fault explains
 RETRY_S = 0.1  # before asking again to join, or whether a missing rank has come
 CALLBACK_S = 1e-4  # between looks at whether other threads have run a step's callbacks
+LEAVING_S = 20.0  # for the open calls of a rank that has raised, whose peers may be waiting for it
 ANNOUNCE_S = 10.0  # for telling the controllers of the end, which may need a new leader
 AWAITING = (
     "the job lacks %s, and waits up to %.0f s for a spare, "
@@ -103,21 +104,21 @@ def make_step(
         loop.fail(error)
     except Exception:
         loop.state.keeper.await_copies()  # for a further run
-        _let_collectives_end(loop.group)
+        _let_collectives_end(loop.group, time.monotonic() + LEAVING_S)
         raise
     else:
         if loop.commit():
             apply(loop.state, update)
 
 
-def _let_collectives_end(group: Group) -> None:
+def _let_collectives_end(group: Group, due_s: float) -> None:
     """An abort would fail a slower rank's step before it had met the same exception."""
     for call in group._channel.ledger.open.copy():
         with suppress(CollectiveError):
-            call.pending.let_end()
+            call.pending.let_end(max(due_s - time.monotonic(), 0))
     for subgroup in group._subgroups:
         if not (subgroup._closed or family_of(subgroup._request.group)):
-            _let_collectives_end(subgroup)
+            _let_collectives_end(subgroup, due_s)
 
 
 def read_steps(steps: int | None) -> float:
@@ -224,8 +225,8 @@ def custody_of(
     if not keeper:
         return Custody(wait_s=wait_s)
     held = keeper.held(sorted({keeper.state.number, coming} - {NOT_HELD}))
-    beginning = keeper.first_step, keeper.start, keeper.is_opening
-    return Custody(held, keeper.floor, wait_s, unfit, *beginning)
+    beginning = keeper.first_step, tuple(keeper.starts.values()), keeper.state.written
+    return Custody(held, keeper.floor, wait_s, unfit, *beginning, keeper.is_opening)
 
 
 def meet(group: Group, timeout_s: float) -> None:

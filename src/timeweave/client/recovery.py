@@ -27,10 +27,11 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from timeweave.agent.ipc import MAX_TIMEOUT_S
+from timeweave.client.bystanders import Bystanders
 from timeweave.client.group import Group
 from timeweave.client.likeness import likeness
 from timeweave.client.pending import Pending
-from timeweave.client.state import Part, State
+from timeweave.client.state import Fingerprint, Part, State
 from timeweave.errors import InputError, StateError
 from timeweave.model.custody import NOT_HELD, Held, Number
 from timeweave.remote.rendezvous import name_ranks
@@ -64,7 +65,7 @@ class Unsearched(Exception):
 
 
 class Behind(Exception):
-    """Raised on all ranks: this generation has only handed the state over, and makes no step."""
+    """Raised on all ranks: some have come from the run before, and now go back to their program."""
 
 
 class Keeper(ABC):
@@ -78,12 +79,14 @@ class Keeper(ABC):
         self.floor = NOT_HELD  # as in `Custody`
         self.code: object = None  # its run's `compute` and `apply`
         self.run = 0  # that it is in, or was last in
-        self.first_step, self.start, self.is_opening = 0, -1, False  # as in `Custody`
+        self.first_step, self.is_opening = 0, False  # as in `Custody`
+        self.starts: dict[int, int] = {}  # likewise, by step
+        self.bystanders = Bystanders()
         self.is_behind = False  # its program is still in the run before
         self.is_stale = False  # it has since missed a run, and so perhaps a change after that
         self.is_touched = False  # by the program, as in `State`, before this run
         self._unsure_step = 0  # `first_step`, if the processes that are yet to meet have changed it
-        self._left_as: object = None  # the arrays, as the last run left them
+        self._left_as: Fingerprint = []  # the arrays, as the last run left them
         self._left_code: object = None  # likewise
         self.has_moved = False  # to another rank than it was launched as
         self.is_proven = False  # its state is of the job's kind
@@ -154,8 +157,11 @@ class Keeper(ABC):
         """As a run leaves them. One that returns has just compared them."""
         self._left_as, self._left_code = self._fingerprint(as_compared), likeness(self.code)
 
-    def _fingerprint(self, as_compared: bool = False) -> object:
-        return [(part.layout, part.digest()) for part in self.state.parts]
+    def _fingerprint(self, as_compared: bool = False) -> Fingerprint:
+        return self.state.fingerprint()
+
+    def has_left(self, fingerprint: Fingerprint) -> bool:
+        return fingerprint == self._left_as
 
     def _as_start(self, step: int, fingerprint: object) -> int:
         rank = self.state.rank if self.state.sections else 0
@@ -178,10 +184,18 @@ class Keeper(ABC):
                 fingerprint = self._fingerprint()
         if is_changed or not (is_alike or (code, run) == (self.code, self.run)):
             self.first_step = max(self.first_step, state.step + is_changed)
+            self.starts.clear()
         self.is_touched = is_changed or (self.is_touched and run == self.run)
-        self.start = self._as_start(state.step, fingerprint) if state.number != NOT_HELD else -1
+        self.starts = {at: it for at, it in self.starts.items() if at == self.first_step - 1}
+        if state.number != NOT_HELD:
+            self.starts[state.step] = self._as_start(state.step, fingerprint)
         self._unsure_step = state.step + 1 if state.sections and run != self.run else 0
         self._left_as, self._left_code, self.code, self.run = fingerprint, likeness(code), code, run
+
+    def missed(self) -> set[int]:
+        """The parts that others changed after a run that it missed, and its program did not."""
+        written = self.group._channel.seat.admission.written
+        return {part for _, part in written - self.state.written if self.is_stale}
 
     def go_back(self) -> None:
         """That call has turned out to go on with the same run."""
@@ -193,12 +207,8 @@ class Keeper(ABC):
         counts = not state.is_torn and (state.number != NOT_HELD or not has_restore)
         state.mark(Number(generation, state.step) if counts else NOT_HELD)
 
-    def rank_for(self, rank: int) -> int:
-        """The id whose state it needs. A guest, which is to take a drained host's, has another."""
-        return rank % self.group._identity.size
-
     def take_rank(self, rank: int) -> None:
-        if (rank := self.rank_for(rank)) != self.state.rank:
+        if rank != self.state.rank:
             self.has_moved, self._is_founder, self._found = True, False, None
         self.state.rank = rank
 
@@ -239,8 +249,6 @@ class Keeper(ABC):
         self.is_stale = False
         self.share()
         self.state.mark(number)
-        if max(self.group.members) >= self.group._identity.size:
-            raise Behind
 
     def _compare_patiently(self) -> Number:
         """All have just been heard from, and none is late for having more to hash."""
@@ -254,8 +262,11 @@ class Keeper(ABC):
         """Rule 1. Returns the ranks that are behind."""
         group, (what, kind) = self.group, self.kind()
         own = [self.is_proven, self._is_founder, has_restore, steps, digest_of(kind.encode())]
-        table = gather(group, np.array([*own, self.is_behind], np.int64))
-        are_proven, are_founders, restores, lasts, kinds, are_behind = table.T
+        own += self.is_behind, self.bystanders.are_changed
+        table = gather(group, np.array(own, np.int64))
+        are_proven, are_founders, restores, lasts, kinds, are_behind, have_changed = table.T
+        if have_changed.any():
+            self.bystanders.note_change()
         proven = np.flatnonzero(are_proven).tolist() or list(range(group.size))
         if are_founders.all() and restores.any() != restores.all():
             raise StateError("only some ranks have passed `restore` to run(): all must, or none")
@@ -311,7 +322,7 @@ class Keeper(ABC):
         if step < first_steps.max():
             starts = group._channel.seat.admission.starts
             is_earlier = holds and self._as_start(step, self._fingerprint()) not in starts
-            if any(share_flag(group, is_earlier)):
+            if step + 1 < first_steps.max() or any(share_flag(group, is_earlier)):
                 raise self._loss(
                     f"the checkpoint is of step {step}, but since then an earlier run() had "
                     "another compute or apply, or the program may have changed the state: "
@@ -338,8 +349,9 @@ class Replicas(Keeper):
         return "the names, shapes or dtypes", "\n".join(part.layout for part in self.state.parts)
 
     def compare(self) -> Number:
-        if self.is_stale and self.first_step > self.state.step:
+        if self.missed() or (self.is_stale and self.first_step > self.state.step):
             self.state.mark(NOT_HELD)
+        self.is_stale = False
         self._holdings = compare(self.group, self.state)
         return self._holdings.number if all(self._holdings.holders) else NOT_HELD
 
@@ -373,7 +385,7 @@ class Replicas(Keeper):
             part.array[...] = kept
         self.state.mark(self._kept_number)
 
-    def _fingerprint(self, as_compared: bool = False) -> object:
+    def _fingerprint(self, as_compared: bool = False) -> Fingerprint:
         parts = self.state.parts
         if as_compared and all(part.compared[0] == part.number for part in parts):
             return [(part.layout, part.compared[1]) for part in parts]

@@ -7,7 +7,8 @@
    since only the program's later call has the code for the present one.
 4. After an exception, the next call begins a new run only if it does so on every member, and is not
    just another try at a step whose calls or `apply` failed. Otherwise the process goes back into
-   the run that it left, if it has that run's code.
+   the run that it left, if it has that run's code. If that run has since ended in another way, a
+   repeated call falls under rule 3.
 5. Until a further run of a sharded state has made a step, an idle process waits for a place from
    within the run before: it is *behind*. If it gets one, that run returns with the lost rank's
    state, so that the program can do to it what it does between the two. The others wait meanwhile.
@@ -31,6 +32,7 @@ from msgspec.structs import replace
 
 from timeweave.client import loop as loops
 from timeweave.client.agent_socket import AgentSocket
+from timeweave.client.bystanders import Bystanders
 from timeweave.client.environment import Identity
 from timeweave.client.group import Group, connect
 from timeweave.client.idle import Idle, Overtaken, longest_rest_s
@@ -103,7 +105,10 @@ def run(
 
     def join(identity: Identity, request: Join) -> Group:
         nonlocal course
+        is_new_call = not course
         course = Course.of(identity, first := loops.first_request(identity, request, spares))
+        if is_new_call:
+            course.note_call(state)
         return course.enter(identity, first, state, code, last, min_size, rejoin_timeout_s)
 
     def take_part() -> None:
@@ -178,6 +183,8 @@ def _like_that_of(stop: Stop) -> Exception | None:
         with suppress(TypeError):
             if _named(kind) == stop.error:
                 error = kind.__new__(kind)
+                with suppress(Exception):  # it may need arguments
+                    error = kind()
                 error.add_note(f"this ended run() on the job's members, at step {stop.step}")
                 return error
     return None
@@ -221,6 +228,8 @@ class Course:
         self._keepers: weakref.WeakSet[Keeper] = weakref.WeakSet()  # of all runs
         self.stops: dict[int, Stop] = {}  # by run
         self._raised_at: float | None = None  # the `steps` of a run that an exception ended
+        self._unsure: Stop | None = None  # its own, until it knows whether that ended the run
+        self._bystanders = Bystanders()
         self._has_failed = False  # a call, which led to that exception
         self._resting: AgentSocket | None = None
 
@@ -250,6 +259,9 @@ class Course:
             yield
         finally:
             self._is_behind = False
+
+    def note_call(self, state: State) -> None:
+        self._bystanders.note_call(state, self.run + (self._raised_at is not None))
 
     def keep_place(self) -> None:
         """Its group stays open until the program's next call."""
@@ -283,6 +295,7 @@ class Course:
         may_stay = raised_at is not None and not is_retry
         if keeper:
             keeper.reopen(code, self.run + may_stay)
+        self._unsure = self.stops.get(self.run) if may_stay else None
         self.run, self._raised_at = self.run + may_stay, None
         if keeper and self.run > place.run:  # a step of that run cannot be made again in this one
             keeper.floor = max(keeper.floor, state.number)
@@ -294,7 +307,7 @@ class Course:
 
         def ask() -> Join:
             custody = loops.custody_of(keeper, since_s, timeout_s)
-            custody = replace(custody, stop=self.stops.get(self.run - 1))
+            custody = replace(custody, stop=self.stops.get(self.run - 1), written=state.written)
             return replace(asked, custody=custody)
 
         try:
@@ -308,6 +321,7 @@ class Course:
             self._group = loops.enter(identity, first, timeout_s, Idle(first, timeout_s))
         has_gone_back, self.run = self._group._request.run < self.run, self._group._request.run
         self.stops.pop(self.run, None)
+        self._unsure = None
         if has_gone_back and keeper:
             keeper.go_back()
         if has_gone_back and not has_its_code:
@@ -332,6 +346,7 @@ class Course:
             keeper = loops.new_keeper(group, state, self.first.ranks[0], is_founder, has_restore)
         state.keeper, self._keeper, keeper.code = keeper, weakref.ref(keeper), code
         keeper.run, keeper.is_behind = self.run - self._is_behind, self._is_behind
+        keeper.bystanders = self._bystanders
         self._keepers.add(keeper)
         return keeper
 
@@ -375,6 +390,11 @@ class Course:
         with closing(joiner):
             while True:
                 answer, now_s = joiner.ask_once(question, POLL_S), time.monotonic()
+                if self._unsure and answer.noted:
+                    if self._unsure.is_retry_beside(answer.stops.get(self.run - 1)):  # rule 4
+                        self.run -= 1
+                        del self.stops[self.run]
+                    self._unsure = None
                 if answer.running:
                     if (behind := answer.run - self.run) > 0:
                         log.warning(BEHIND, behind)

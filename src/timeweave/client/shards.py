@@ -13,6 +13,7 @@ same shard are its *replicas*. An *image* is a shard's bytes, with the number of
 6. Between two runs the program may change any shard unseen. So a further run goes on from the
    arrays alone, and sets the images aside as *left*. A lost shard is made again from its left image
    by a process that is behind (see `runs`), whose program then does what the lost one's did.
+   That is checked as far as it can be: see `heirs`.
 7. Otherwise a left image counts only if no process's program has touched the state meanwhile.
 """
 
@@ -26,6 +27,7 @@ from typing import NamedTuple
 import numpy as np
 
 from timeweave.client.group import Group
+from timeweave.client.heirs import Changes, wrong_parts
 from timeweave.client.pending import Pending, Receipt
 from timeweave.client.recovery import Keeper, Misfits, digest_of, gather, odd_ones, start_transfer
 from timeweave.client.state import Section, State
@@ -81,6 +83,8 @@ class Shards(Keeper):
         self._background: Group | None = None  # that carries this generation's copies
         self._number = NOT_HELD  # that the last comparison chose
         self._first_ids: Sequence[int] = ()  # of the processes, as last compared
+        self._changes: Changes = []  # by its program before this run, until a step counts
+        self._is_heir = False  # it made them in a lost rank's place
 
     def kind(self) -> tuple[str, str]:
         return "the names or the sharding", repr([each.name for each in self.state.sections])
@@ -88,24 +92,27 @@ class Shards(Keeper):
     def compare(self) -> Number:
         group = self.group
         self.keep()
-        changes = [field for shelf in self._shelves for field in (*shelf.changed, shelf.is_new)]
+        changes = [field for shelf in self._shelves for field in shelf.changed]
+        changes.insert(0, self._is_heir and bool(self._changes))
         most = max(len(shelf.images) for shelf in self._shelves)
         table = gather(group, np.array([group.rank, group._channel.agent.rack, most, *changes]))
-        firsts, racks, counts = table.T[:3]
+        firsts, racks, counts, are_heirs = table.T[:4]
         places = {
             rank: (int(racks[rank]), group.hosts[rank]) for rank in sorted({*firsts.tolist()})
         }
-        self._first_ids = [self.rank_for(group.members[rank]) for rank in places]
-        missed: list[_Shelf] = []  # the changes that the others made to these
+        self._first_ids = [group.members[rank] for rank in places]
         for shelf, rows in zip(
-            self._shelves, np.hsplit(table[:, 3:], len(self._shelves)), strict=True
+            self._shelves, np.hsplit(table[:, 4:], len(self._shelves)), strict=True
         ):
-            shelf.drop_untrue(max(Number(*row) for row in rows[:, :2].tolist()))
-            if self.is_stale and rows[:, 2].any() and not shelf.is_new:
-                missed.append(shelf)
-        for shelf in missed:
-            self.state.mark(NOT_HELD)
-            shelf.images = [image for image in shelf.images if image.label.number < NOT_HELD]
+            shelf.drop_untrue(max(Number(*row) for row in rows.tolist()))
+        wrong = self.missed()
+        if heirs := np.flatnonzero(are_heirs).tolist():
+            wrong |= wrong_parts(group, self.state, self._changes, heirs)
+        for shelf, parts in zip(self._shelves, self.state.indices, strict=False):
+            if wrong.intersection(parts):
+                self.state.mark(NOT_HELD)
+                shelf.images = [image for image in shelf.images if image.label.number < NOT_HELD]
+        self.is_stale = self._is_heir = False
         whole = [shelf.compare(group, places, int(counts.max())) for shelf in self._shelves]
         self._number = max([NOT_HELD, *set.intersection(*whole)])
         for shelf in self._shelves:
@@ -147,6 +154,7 @@ class Shards(Keeper):
             for shelf in self._shelves:
                 shelf.renumber(left, self.floor, [self.group.rank])
             self._load(self.floor)
+            self._is_heir = True
 
     def take_left(self) -> bool:
         """Rule 7."""
@@ -155,6 +163,7 @@ class Shards(Keeper):
             return False
         told = gather(self.group, np.array([self.is_touched, self.is_opening], np.uint8))
         is_touched, is_opening = map(any, told.T)
+        is_touched |= bool(self.group._channel.seat.admission.written)
         if is_touched and is_opening:
             reason = "its program has passed the end of the last run() without that rank's shard"
             raise Misfits(reason, bereft, anywhere=False)
@@ -181,7 +190,8 @@ class Shards(Keeper):
         self._load(self.state.number)
 
     def take_rank(self, rank: int) -> None:
-        if self.rank_for(rank) != self.state.rank:
+        if rank != self.state.rank:
+            self._changes = []
             self.keep()
             self.state.mark(NOT_HELD)
         super().take_rank(rank)
@@ -212,6 +222,7 @@ class Shards(Keeper):
 
     def note_commit(self) -> None:
         super().note_commit()
+        self._changes = []
         for shelf in self._shelves:
             shelf.drop_all_but(self.state.number)
 
@@ -223,9 +234,13 @@ class Shards(Keeper):
 
     def reopen(self, code: object, run: int) -> None:
         is_further, is_next = run != self.run, run == self.run + 1
+        before = self._left_as
         super().reopen(code, run)
         if (number := self.state.number) != NOT_HELD and is_further:
             self.is_opening = is_next
+            self._changes = [
+                (old[1], new[1]) for old, new in zip(before, self._left_as, strict=False)
+            ]
         for shelf in self._shelves:
             if is_further:
                 shelf.set_aside()
@@ -273,7 +288,6 @@ class _Shelf:
         self._arriving: list[tuple[Pending, Image, Label]] = []
         self._layout = digest_of(section.layout.encode())
         self.changed = NOT_HELD  # at which the program changed its arrays, between two tries
-        self.is_new = False  # it changed them between two runs, and no step has followed
         # From the last comparison:
         self.holders: dict[Number, dict[int, set[int]]] = {}  # of each shard
         self.lags = False  # some shard has no replica far enough away
@@ -299,8 +313,6 @@ class _Shelf:
         if old := self._find(number, self.own_shard):
             self.images.remove(old)
         self.keep(number)
-        if left := self._find(as_left(number), self.own_shard):
-            self.is_new = _row(left)[1:] != _row(self.own_at(number))[1:]
         if old and _row(old) != _row(self.own_at(number)):
             self.changed = number
             self.drop_untrue(number)
@@ -331,7 +343,6 @@ class _Shelf:
 
     def drop_all_but(self, number: Number) -> None:
         """Rule 4."""
-        self.is_new = False
         dropped = [image for image in self.images if image.label.number != number]
         self.images = [image for image in self.images if image.label.number == number]
         self.unused = (dropped + self.unused)[: len(self.images)]

@@ -11,11 +11,12 @@ from xxhash import xxh3_64
 
 from timeweave.client.arguments import check_buffers, has_gaps
 from timeweave.errors import InputError
-from timeweave.model.custody import NOT_HELD, Number
+from timeweave.model.custody import NOT_HELD, Number, Write
 
 PIECE_BYTES = 32 << 20  # hashed or copied at a time, which bounds the memory that either takes
 EXTENDED_BYTES = 10  # that hold the value of an x86 long double
 
+Fingerprint = list[tuple[str, int]]  # each part's layout and digest
 ShardOf = Callable[[int], int]  # gives the shard that a rank holds
 Sharding = ShardOf | Mapping[str, ShardOf] | None
 
@@ -206,6 +207,9 @@ class State(Mapping[str, np.ndarray]):
             _Arrays([self._parts[name] for name in names], way)
             for way, names in (ways.items() if sharded else ())
         ]
+        index = {part.name: number for number, part in enumerate(self.parts)}
+        self.indices = [[index[name] for name in names] for names in ways.values()]  # by section
+        self.written: frozenset[Write] = frozenset()  # as in `Custody`
         self._rank, self._step, self._is_locked = -1, 0, False
         self.is_touched = False  # since its last run, the program has asked for an array or `rank`
         self.assigned: set[str] = set()  # the arrays that it has meanwhile given a whole new value
@@ -286,6 +290,9 @@ class State(Mapping[str, np.ndarray]):
     def hand_back(self) -> None:
         """To the program, as a run ends."""
         self.is_touched, self.assigned = False, set()
+
+    def fingerprint(self) -> Fingerprint:
+        return [(part.layout, part.digest()) for part in self.parts]
 
     def shapes(self) -> list[tuple[tuple[int, ...], np.dtype]]:
         return [(part.array.shape, part.array.dtype) for part in self.parts]

@@ -18,6 +18,7 @@ class Number(NamedTuple):
 
 
 NOT_HELD = Number(-1, -1)
+Write = tuple[int, int]  # a run, and the index of an array that the program changed before it
 
 
 class Held(NamedTuple):
@@ -38,6 +39,10 @@ class Stop(NamedTuple):
     error: int  # a digest of its class's name
     is_repeated: bool = False  # the program then made the same call again
 
+    def is_retry_beside(self, jobs: Stop | None) -> bool:
+        """Whether that call is still of this run, given how the run ended for the job."""
+        return self.is_repeated and not (jobs and jobs[:2] == self[:2])
+
 
 class Custody(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     held: tuple[Held, ...] = ()
@@ -45,6 +50,7 @@ class Custody(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     wait_s: float = 0.0  # for which it would yet wait for a holder of what the others lack
     unfit: tuple[int, ...] = ()  # rank ids whose state does not fit its arrays
     first_step: int = 0  # before which its run cannot make steps again
-    start: int = -1  # a digest of its state as it began a further run
+    starts: tuple[int, ...] = ()  # digests of its state as it began runs, with no change since
+    written: frozenset[Write] = frozenset()  # to its state, since a run of another began
     is_opening: bool = False  # its shards are from the run before, and this one has made no step
     stop: Stop | None = None  # of the run before

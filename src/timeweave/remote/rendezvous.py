@@ -12,7 +12,7 @@ from urllib.parse import quote, unquote
 import msgspec
 
 from timeweave.model.cause import Cause
-from timeweave.model.custody import NOT_HELD, Custody, Number, Stop
+from timeweave.model.custody import NOT_HELD, Custody, Number, Stop, Write
 from timeweave.model.membership import SILENCE_S, Departure, Membership, Silence
 
 PATH = "/v1/groups/join"
@@ -217,7 +217,8 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     resting: bool = False  # some members are alive between two runs
     floor: Number = NOT_HELD  # in an admission, these two as in `Custody`
     first_step: int = 0
-    starts: frozenset[int] = frozenset()  # each process's `Custody.start`
+    starts: frozenset[int] = frozenset()  # each process's `Custody.starts`
+    written: frozenset[Write] = frozenset()  # likewise
     is_opening: bool = False  # a lost rank's shard can yet be had as the run before left it
     stops: dict[int, Stop] = {}  # to one that `asks_run`: likewise, by run
 

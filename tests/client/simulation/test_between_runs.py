@@ -476,3 +476,17 @@ def test_a_state_that_apply_left_goes_on_once_every_array_has_been_assigned():
 
     with staged(4) as stage:
         assert Job(stage, program, spares=0).shards() == [500] * 4
+
+
+@pytest.mark.parametrize(("last_rate", "outcome"), [(100, 2505), (7, "refused")])
+def test_a_checkpoint_from_after_a_change_counts_until_the_next_change(last_rate, outcome):
+    def program(job, state, run):
+        run(state, job.compute, job.apply, 5)
+        state["rate"] = 100
+        job.save(state)
+        run(state, job.compute, job.apply, 10)
+        state["rate"] = last_rate
+        run(state, job.compute, job.apply, 30)
+
+    with staged(2) as stage:
+        assert Saving(stage, program).outcome(12) == {outcome}

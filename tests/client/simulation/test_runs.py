@@ -150,6 +150,14 @@ def test_a_lost_state_is_not_made_again_by_another_phases_code():
         assert all("an earlier run() had another" in str(end) for end in stage.results(scripts))
 
 
+def test_a_spare_hears_of_the_end_within_30_s_though_the_members_live_on():
+    with staged(4) as stage:
+        job = Phases(stage, "sharded", between=lambda _: stage.sleep(400), spares=1)
+        job.reach(STEPS)
+        assert stage.kernel.run(30, lambda: job.scripts[3].ended)
+
+
+@pytest.mark.xfail(strict=True, reason="a spare must hear of its job's end within 30 s")
 def test_a_spare_outlasts_a_long_rest_after_the_first_run():
     with staged(4) as stage:
         job = Phases(stage, "replicated", between=lambda _: stage.sleep(40), spares=1)

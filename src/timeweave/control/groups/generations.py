@@ -39,9 +39,9 @@ import msgspec
 from timeweave.control.groups.blame import Blame
 from timeweave.control.groups.custody import Custodian, Stray, fits, newest
 from timeweave.control.groups.muster import Contacts
-from timeweave.control.groups.spares import Place, Spares, as_heir, places_of
+from timeweave.control.groups.spares import Place, Spares, places_of
 from timeweave.control.groups.verdicts import Owed, settle_messages
-from timeweave.model.custody import NOT_HELD, Number, Stop
+from timeweave.model.custody import NOT_HELD, Number, Stop, Write
 from timeweave.model.membership import QUORUM, SILENCE_S, Departure, Member, Membership
 from timeweave.remote.release import name_release
 from timeweave.remote.rendezvous import (
@@ -111,12 +111,13 @@ class Record(msgspec.Struct, frozen=True):
     starts: frozenset[int] = frozenset()
     is_opening: bool = False
     stops: dict[int, Stop] = {}  # by run
+    written: frozenset[Write] = frozenset()  # as in `Custody`, by any process
 
     def spares(self, joins: Iterable[Join], drained: Collection[str]) -> Spares:
         """Those of these that wait for any place."""
         latest = {(join.host, join.ranks): join for join in joins if join.spares}
         idle = list(filter(self.may_admit, latest.values()))
-        places = places_of(self.membership.members, self.vacant, self.launch_size) if idle else ()
+        places = places_of(self.membership.members, self.vacant) if idle else ()
         return Spares(places, idle, drained)
 
     def is_own(self, join: Join) -> bool:
@@ -132,13 +133,21 @@ class Record(msgspec.Struct, frozen=True):
         return is_fit and self.ended is None and self.is_own(join) and not self.has_member(join)
 
     def is_in_run(self, join: Join) -> bool:
-        return not join.launch_size or self.run <= join.run <= self.run + join.may_stay
+        is_asked = self.run <= join.run <= self.run + join.may_stay
+        return not join.launch_size or (is_asked and not self._tries_last_run_again(join))
+
+    def _tries_last_run_again(self, join: Join) -> bool:
+        """Whether it left the run before by an exception of its own, and has repeated its call."""
+        stop = join.custody.stop if join.custody and join.may_stay else None
+        if not stop or join.run != self.run or self.has_member(join) or join.ticket in self.tickets:
+            return False
+        return stop.is_retry_beside(self.stops.get(self.run - 1))
 
     def end_of(self, join: Join) -> int | None:
         """The generation in which its run finished, if that has."""
         if not self.is_own(join):
             return self.earlier.get(join.launch_id)
-        if join.run < self.run:
+        if join.run < self.run or self._tries_last_run_again(join):
             return self.last_ended
         return None if self.is_succeeded_by(join) else self.ended
 
@@ -156,7 +165,8 @@ class Record(msgspec.Struct, frozen=True):
         return msgspec.structs.replace(
             self,
             first_step=max([first_step, *(each.first_step for each in told)]),
-            starts=self.starts.union(each.start for each in told if each.start >= 0),
+            starts=self.starts.union(*(each.starts for each in told)),
+            written=self.written.union(*(each.written for each in told)),
             is_opening=any(each.is_opening for each in told),
             stops=dict(list(stops.items())[-REMEMBERED_STOPS:]),
         )
@@ -172,6 +182,7 @@ class Record(msgspec.Struct, frozen=True):
             floor=NOT_HELD,  # since it may have another state, of which its members will tell
             strays=(),
             starts=frozenset(),
+            written=frozenset(),
             last_ended=generation - self.resumptions + 1 if self.ended is None else self.ended,
         ).as_told(came, newest(came).step + 1)
 
@@ -362,6 +373,7 @@ def _launch(
         first_step=0,
         starts=frozenset(),
         stops={},
+        written=frozenset(),
         first_generation=following.membership.generation,
         earlier={old: ended for old, ended in earlier if old not in ("", launch_id)},
     )
@@ -430,10 +442,7 @@ def _reform(
     blamed, suspects = Blame(old, members).judge(record.suspects)
     custodian = Custodian(record.floor, [*members, *outsiders, *spares.idle])
     far = (blamed - contacts.reached) | contacts.beyond
-    fit = [join for join in members if fits(join, join.ranks)] or list(members)
-    heirs = [as_heir(join) for join in fit if join.is_spare]
-    serving = [join for join in fit if not join.is_spare]
-    serving += heirs * (not serving)
+    serving = [join for join in members if fits(join, join.ranks)] or list(members)
     everybody = [*serving, *outsiders]  # whose calls fail until enough of them reach each other
     # Arrays that a run has just been given are not yet reported, and would go with their host.
     may_drain = not custodian.has_state or newest(members) != NOT_HELD
@@ -441,8 +450,6 @@ def _reform(
     def line_ups(left_out: Collection[str]) -> Iterator[list[Join]]:
         staying = [join for join in members if join.host not in left_out]
         near = [join for join in everybody if join.host not in left_out]
-        if len(ranks_of(heirs)) == record.launch_size > 0 and heirs[0].host not in left_out:
-            yield heirs
         unfit = (spares.hosts - contacts.reached).union(left_out)
         for kept in spares.line_ups(near, unfit, custodian.is_holder, may_drain):
             are_enough = staying and _are_enough(old, staying, ranks_of([*kept, *staying]))
@@ -499,11 +506,7 @@ def _next(
     membership = Membership(first.job, first.group, generation, members, step, launch, silence_s)
     if record is None:
         return Record(membership, tickets, launch_size=first.launch_size)
-    guests = {each.host for each in record.membership.members if each.ranks[0] >= first.launch_size}
-    moved = {
-        j.ticket for j in arrivals if not record.has_member(j) or (j.spares and j.host in guests)
-    }
-    stayed = ranks_of(join for join in arrivals if join.ticket not in moved)
+    stayed = ranks_of(join for join in arrivals if record.has_member(join))
     counted, owed = settle_messages(record.owed, arrivals, stayed)
     present = ranks_of(arrivals)
     unheard, new = _unheard(record, arrivals), ranks_of(j for j in arrivals if j.generation < 0)
@@ -511,11 +514,7 @@ def _next(
     ends = {old: last for old, last in record.settled.items() if old >= oldest or old in asked}
     if settled:
         ends[generation - 1] = step
-    places = (
-        places_of(record.membership.members, record.vacant, first.launch_size)
-        if first.spares and settled
-        else ()
-    )
+    places = places_of(record.membership.members, record.vacant) if first.spares and settled else ()
     return Record(
         membership,
         tickets,
@@ -538,10 +537,11 @@ def _next(
         first_step=record.first_step,
         starts=record.starts,
         stops=record.stops,
+        written=record.written,
         epoch=record.epoch,
         current_since=record.current_since,
         vacant=tuple(place for place in places if not present.issuperset(place)),
-        seated={j.ticket: j.ranks for j in arrivals if j.spares and j.ticket in moved},
+        seated={j.ticket: j.ranks for j in arrivals if j.spares and not record.has_member(j)},
     )
 
 

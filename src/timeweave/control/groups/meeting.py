@@ -224,6 +224,7 @@ class Meeting:
                 floor=record.floor,
                 first_step=record.first_step,
                 starts=record.starts,
+                written=record.written,
             )
             self.encoded[key] = msgspec.json.encode(answer)
         return self.encoded[key]

@@ -55,7 +55,8 @@ def _numbers_in(join: Join) -> list[int]:
     numbers += chain(*join.first_members, *join.messages, *join.doubts, join.unused or ())
     numbers += join.run, join.most_ranks
     if join.custody:
-        numbers += join.custody.first_step, join.custody.start, *(join.custody.stop or ())
+        numbers += join.custody.first_step, *join.custody.starts, *(join.custody.stop or ())
+        numbers += chain(*join.custody.written)
         numbers += chain(join.custody.floor, *(each.number for each in join.custody.held))
     for each in join.subgroups:
         numbers += each.key, each.progress.committed

@@ -1,0 +1,168 @@
+"""A process that has missed a run, or its end, brings no wrong code or values into the next."""
+
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+from tests.client.simulation.planting import nothing
+from tests.client.simulation.programs import staged
+from tests.client.simulation.test_between_runs import Job
+from timeweave import State, StateError
+
+OUTDATED = "may have changed since the last run()"
+
+
+def is_open(*values, reason):
+    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, reason=reason))
+
+
+@pytest.mark.parametrize("rest_s", [1, 15])
+@pytest.mark.parametrize("has_steps", [False, True])
+def test_a_repeated_call_does_not_enter_the_next_phase(has_steps, rest_s):
+    def program(job, state, run):
+        def compute(group, state):
+            job.compute(group, state)
+            if state.step == end:
+                raise LookupError
+            if (state.step, state.rank) == (3, 0) and faults:
+                raise faults.pop()
+
+        for apply, end in (nothing, 10), (job.apply, 90):
+            for _ in range(2):
+                try:
+                    with suppress(LookupError):
+                        run(state, compute, apply, end if has_steps else None)
+                    break
+                except OSError:
+                    stage.sleep(rest_s)
+
+    with staged(4) as stage:
+        faults = [OSError()]
+        (job := Job(stage, program)).reach(50)
+        job.kill(1)
+        assert job.shards() == [80] * 3
+
+
+@pytest.mark.parametrize("ranks", [(1,), (0, 1, 2)], ids=str)
+def test_a_change_that_a_drained_rank_missed_is_not_dropped(ranks):
+    def program(job, _, run):
+        state = State(sharded={"rate": np.ones(1, int), "own": np.zeros(1, int)})
+        run(state, job.compute, job.apply, 5)
+        if len(ranks) > 1:
+            state["own"] = 0
+        run(scores := State(), job.compute, nothing, 30)
+        if scores.rank in ranks:
+            state["rate"] = 100
+        stage.sleep(8 * (scores.rank == 0))
+        run(state, job.compute, job.apply, 10)
+
+    with staged(4) as stage:
+        (job := Job(stage, program)).reach(5)
+        stage.cluster.drained.add("h1")
+        assert OUTDATED in str(job.ends()[0])
+
+
+def killed_in_an_evaluation(stage, change):
+    def program(job, state, run):
+        ranks = [-1]
+        run(state, job.compute, lambda *it: (job.apply(*it), ranks.append(state.rank)), 6)
+        change(state, ranks[-1])
+        run(State(), job.compute, nothing, 10)
+        run(state, job.compute, job.apply, 30)
+
+    (job := Job(stage, program)).reach(5)
+    job.kill(1)
+    return job
+
+
+@pytest.mark.parametrize("do_all_look", [False, True])
+def test_a_change_that_no_spare_can_make_again_ends_the_job(do_all_look):
+    def change(state, rank):
+        if do_all_look or rank == 1:
+            state["own"] += 5000 * (state.rank == 1)
+
+    with staged(4) as stage:
+        assert all(OUTDATED in str(end) for end in killed_in_an_evaluation(stage, change).ends())
+
+
+@pytest.mark.xfail(strict=True, reason="a look at the rank may have led to a change")
+def test_a_look_at_the_rank_before_an_evaluation_does_not_end_it():
+    with staged(4) as stage:
+        assert killed_in_an_evaluation(stage, lambda state, _: state.rank).shards() == [30] * 3
+
+
+@pytest.mark.parametrize("size", [2, is_open(3, reason="only the running state is handed over")])
+def test_a_drain_in_the_last_evaluation_leaves_rank_0_with_the_model(size):
+    def program(job, state, run):
+        run(state, job.compute, job.apply, 5)
+        run(State(), job.compute, nothing, 40)
+
+    with staged(size) as stage:
+        (job := Job(stage, program, size)).reach(5)
+        stage.cluster.drained.add("h0")
+        assert (0, 5) in job.ends()
+
+
+@pytest.mark.parametrize(
+    "what", ["rate", "own", "rate, own by rank", is_open("own by rank", reason="none can check it")]
+)
+def test_a_spare_does_not_make_a_change_again_with_another_value(what):
+    def program(job, state, run):
+        losses = []
+        run(state, job.compute, lambda *it: (job.apply(*it), losses.append(1)), 10)
+        if state.rank >= 0:
+            state["rate"] += len(losses) * ("rate" in what)
+            state["own"] += len(losses) * ("own" in what) * (1 + state.rank * ("rank" in what))
+            stage.sleep(8)
+        run(state, job.compute, job.apply, 20)
+
+    with staged(4) as stage:
+        (job := Job(stage, program)).reach(10)
+        job.kill(1)
+        if what == "rate":
+            assert job.shards() == [120] * 3
+        else:
+            assert all(isinstance(end, StateError) for end in job.ends())
+
+
+class EndOfEpoch(Exception):
+    def __init__(self, loss=None):
+        self.loss = loss
+
+
+def test_a_spares_exception_has_its_defaults():
+    def program(job, state, run):
+        def compute(group, state):
+            job.compute(group, state)
+            if state.step == end:
+                raise EndOfEpoch(1)
+
+        for end in 5, 99:  # noqa: B007
+            try:
+                run(state, compute, job.apply, 30)
+            except EndOfEpoch as error:
+                losses.append(error.loss)
+
+    with staged(4) as stage:
+        losses = []
+        Job(stage, program).ends()
+        assert losses == [1, 1, 1, None]
+
+
+def test_a_rank_that_raises_with_a_call_open_does_not_hang_a_peer_that_awaits_its_message():
+    def program(job, _, run):
+        def compute(group, state):
+            if group.size == 3 and group.rank == 1:
+                group.recv(np.empty(1), 0)
+            group.start.barrier()
+            if state.rank == 0:
+                raise OSError
+
+        with suppress(OSError):
+            run(State(), compute, lambda *_: applied.append(1), 1)
+
+    with staged(3) as stage:
+        applied = []
+        Job(stage, program, 3, spares=0, arrival_timeout_s=600)
+        assert stage.kernel.run(30, lambda: len(applied) == 2)
