@@ -17,3 +17,6 @@ They store nothing. The backend keeps its own search, since it alone knows of it
 checkpoint does, and in the other it never does. The first has only a late rank, which is owed its arrival timeout, and nothing tells the two apart in time.
 
 **Test.** `tests/client/simulation/test_opposite_orders.py`, which also has those programs that must not fail.
+
+**The first fix failed a healthy group,** as a tester showed: one wait of the ring had ended by its own timeout, and nothing withdrew it. Now every wait must be told of again after the ring is first seen, which costs 6.5 s.
+`test_a_ring_that_a_timeout_has_opened_fails_no_other_group` shows it. The same tester found that a ring through a subgroup which a rank has yet to make is missed. That is open, and no fix was tried.

@@ -13,3 +13,4 @@ A model found it in simulated stories. After a loss, rank 1 went to `reform()`, 
 **Left.** A receive from any rank of a subgroup is not covered. Nor is a rank whose agent is restarting: the reform goes on without it, and it waits until the others close the subgroup.
 
 **A first try** took a poll of a send for a blocked thread. A tester found that: `test_nor_is_a_rank_stuck_that_has_only_polled_its_send`.
+It also listed groups and not steps, so one open call excused all later ones: `test_a_call_that_was_open_at_the_reform_excuses_no_later_one`. A `join` with a timeout still waits for that timeout.

@@ -27,10 +27,12 @@ STEPS = """
 import sys, numpy as np, timeweave
 with timeweave.connect() as group:
     data, out = np.zeros((2, group.size, 1 << 15), np.int64)
+    noise = np.random.default_rng(0).integers(-(2**62), 2**62, 1 << 15)  # so that it does not pack
     for step in range(int(sys.argv[1])):
-        data[:] = 1000 * step + 10 * group.rank + np.arange(group.size)[:, None]
+        data[:] = noise + 1000 * step + 10 * group.rank + np.arange(group.size)[:, None]
         group.all_to_all(out, data)
-        assert (out == 1000 * step + 10 * np.arange(group.size)[:, None] + group.rank).all()
+        sent = 1000 * step + 10 * np.arange(group.size)[:, None] + group.rank
+        assert (out == noise + sent).all()
 """
 # Prints the ends of each connection that this host has dialled to an agent.
 DIALLED = """

@@ -115,7 +115,7 @@ def test_steps_that_are_large_enough_for_threads_are_exact(bed, collective):
 def test_no_thread_writes_after_an_abort(bed, delay_s):
     def step_until_failure(group):
         data, out = group.empty(48 << 20, np.uint8), group.empty(48 << 20, np.uint8)
-        data[:] = 1
+        data[:] = np.frombuffer(np.random.default_rng(0).bytes(len(data)), np.uint8) | 1
         group.all_to_all(out, data)
         if not group.rank:
             threading.Timer(delay_s, group.abort).start()

@@ -146,23 +146,15 @@ def test_a_failed_call_spares_what_a_healthy_one_has_yet_to_read(agent, group, o
     assert sent_by(other_agent) == [1] * 8
 
 
-@pytest.mark.parametrize("then", ["succeeds", "fails", "is read again", "is written again"])
-def test_a_failed_calls_output_is_marked_once_another_has_read_it(
-    agent, group, other_agent, other, then
-):
-    last = direct(other, filled(0), shared := filled(1))
-    failing = direct(group, shared, filled(2))
+def test_a_readers_end_marks_no_later_result(agent, group, other_agent, other):
+    whole = filled(1).repeat(2)
+    reader, failing = direct(other, filled(0), whole[:8]), direct(group, whole, filled(2).repeat(2))
     agent.send(ipc.Failed("host b is dead"))
     with pytest.raises(RuntimeError, match="host b is dead"):
         failing.wait()
-    if then.endswith("again"):
-        first, operands = last, (shared, filled(0))
-        last = direct(other, *(operands if "written" in then else operands[::-1]))
-        other_agent.commit()
-        assert first.wait() and shared.tolist() == [1] * 8
-    other_agent.send(ipc.Failed("host c is dead")) if then == "fails" else other_agent.commit()
-    eventually(last.is_completed, timeout_s=10)
-    assert shared.tolist() == [{"fails": 1, "is written again": 7}.get(then, 255)] * 8
+    whole[8:] = 3
+    other_agent.commit()
+    assert reader.wait() and whole[8:].tolist() == [3] * 8
 
 
 @pytest.mark.xfail(strict=True, reason="the mark would be sent by a call that succeeds")

@@ -243,7 +243,9 @@ class Connection:
             if self._member:
                 told = (departure and self._last_words) or ipc.LastWords(reason, Cause())
                 reason, cause = told.reason[: ipc.MAX_REASON_LENGTH], self._passed_on(told.cause)
-                self._member.leave(self, reason, self._told_to_resume, (), departure, cause)
+                self._member.leave(
+                    self, reason, self._told_to_resume, departure=departure, cause=cause
+                )
             self._let_go()
             if self._member and self.membership and not self.has_stepped:
                 self._door.reporter.note_unused(self.membership, self.ranks)

@@ -45,7 +45,7 @@ from timeweave.client.nesting import is_from_a_call
 from timeweave.client.pairs import Pairs
 from timeweave.client.pending import Receipt
 from timeweave.client.reformed import IncompleteStep, Reformed, Removed
-from timeweave.client.standstill import with_open_calls
+from timeweave.client.standstill import called_steps
 from timeweave.client.transfer import Transfer
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 from timeweave.model.cause import Cause
@@ -598,7 +598,7 @@ class Group:
             doubts=pairs.doubts(),
             departure=departure,
             lost_call=meant.has_lost_a_call,
-            unused=None if usable is None else usable + with_open_calls(self._channels_below()),
+            unused=None if usable is None else usable + called_steps(self._channels_below()),
             subgroups=self._descendants.reports(self._request.group),
             questions=questions + pairs.questions(),
             **options,

@@ -1,7 +1,7 @@
 """Ends a wait in a subgroup for a rank that itself waits for this process, in a parent's reform.
 
-A reform's request lists the subgroups in which its process has a call open. The signs of life of
-the others name the subgroup in which the thread that connected is blocked, and the answer names
+A reform's request lists the subgroups' steps that its process has called. The signs of life of
+the others name the step at which the thread that connected is blocked, and the answer names
 the ranks that have come to the reform without that call. Other threads may wait as long as they
 like, since they do not keep their process from the reform.
 """
@@ -23,12 +23,17 @@ if TYPE_CHECKING:
 PATIENCE_S = 5.0  # for another thread of a reforming process to make the call
 
 
-def _key(channel: Channel) -> int:
-    return key_of(f"a call in {channel.seat.first.group}")
+def _key(channel: Channel, step: int) -> int:
+    return key_of(f"step {step} of {channel.seat.first.group}")
 
 
-def with_open_calls(channels: Iterable[Channel]) -> tuple[int, ...]:
-    return tuple(_key(each) for each in channels if each.ledger.open)
+def called_steps(channels: Iterable[Channel]) -> tuple[int, ...]:
+    return tuple(
+        _key(each, step)
+        for each in channels
+        for call in each.ledger.open.copy()
+        for step in range(call.first_step, call.last_step + 1)
+    )
 
 
 class Standstill:
@@ -46,6 +51,7 @@ class Standstill:
         if not (wait := self._wait) or not (channel := wait[0]()):
             return {}
         is_open = channel.ledger.open and channel.ledger.committed < wait[1]
-        is_due = is_open and time.monotonic() > wait[2] + PATIENCE_S and not channel.all_have_called
+        since_s = max(wait[2], channel._deadline.called_s)
+        is_due = is_open and time.monotonic() > since_s + PATIENCE_S and not channel.all_have_called
         is_below = parent in lineage(channel.seat.first.group)[:-1]
-        return {_key(channel): channel} if is_due and is_below else {}
+        return {_key(channel, channel.ledger.committed + 1): channel} if is_due and is_below else {}

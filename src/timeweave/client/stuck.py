@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     from timeweave.client.pending import Pending
 
 STUCK_S = 10.0
+AGAIN_S = STUCK_EVERY_S + 1.5  # a process tells only at a beat
 # These modules' threads make no call.
 HARMLESS = "multiprocessing.queues", "tqdm.", "torch.utils.data."
 OWN, BACKEND = "timeweave.", "timeweave.client.torch."  # the second's threads start queued calls
@@ -63,11 +64,21 @@ class Waits:
                 _thread.start_new_thread(_ask, (channel, stuck))
 
 
-def _ask(channel: Channel, stuck: Stuck) -> None:
+def _find_ring(channel: Channel, stuck: Stuck) -> tuple[int, ...]:
+    if channel.failure or channel.ledger.committed >= stuck.step:
+        return ()
     seat = channel.seat
     request = replace(seat.request(seeks_ring=True, stuck=stuck), first_members=(), first_hosts=())
     request = replace(request, group=launch_name(request.group))
-    ring = seat.new_joiner().ask_once(request, STUCK_EVERY_S).ring
+    return seat.new_joiner().ask_once(request, STUCK_EVERY_S).ring
+
+
+def _ask(channel: Channel, stuck: Stuck) -> None:
+    """A wait may have ended since it was told of, so all of a ring's must be told of again."""
+    if not _find_ring(channel, stuck):
+        return
+    time.sleep(AGAIN_S)
+    ring = _find_ring(channel, replace(stuck, waited_s=AGAIN_S))
     if ring and channel.ledger.committed < stuck.step:
         channel.abort(
             f"found that the rank ids {list(ring)} wait for each other in different groups: their "

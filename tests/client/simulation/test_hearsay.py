@@ -140,3 +140,21 @@ def test_an_error_that_was_handled_neither_fails_nor_explains_later_calls(then):
     with staged(3) as stage:
         programs = stage.launch(work, range(3))
         assert stage.results(programs) == [True] * 3
+
+
+def test_a_call_that_was_open_at_the_reform_excuses_no_later_one():
+    def work(group):
+        subgroup = group.subgroup(range(2))
+        subgroup.barrier()
+        if group.rank:
+            subgroup.start.barrier()
+            return group.reform()
+        stage.sleep(2)
+        subgroup.barrier()
+        with pytest.raises(CollectiveError, match="reformed the parent"):
+            subgroup.barrier()
+        return group.reform()
+
+    with staged(2) as stage:
+        results = stage.results(stage.launch(work, range(2), timeout_s=600), within_s=30)
+        assert [each.generation for each in results] == [1, 1]

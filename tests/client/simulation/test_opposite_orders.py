@@ -76,3 +76,28 @@ def test_messages_in_opposite_orders_fail_in_30_s_whatever_the_timeout():
 
     with staged(2) as stage:
         require(max(stage.results(stage.launch(work, range(2)))) <= 30, "it took the timeout")
+
+
+def test_a_ring_that_a_timeout_has_opened_fails_no_other_group():
+    def work(group):
+        first, last = group.subgroup([0, 1]), group.subgroup([0, 2])
+        optional = group.subgroup([1, 2], "", 13)
+        stage.sleep(5 * (group.rank == 0))
+        if group.rank == 1:
+            with pytest.raises(CollectiveError, match="late"):
+                optional.barrier()
+            stage.sleep(20)
+        return all(each.barrier() for each in (first, last) if each)
+
+    with staged(3) as stage:
+        assert stage.results(stage.launch(work, range(3), timeout_s=100)) == [True] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="a process tells only of the groups that it has made")
+def test_opposite_orders_fail_in_subgroups_that_are_made_at_their_first_use():
+    def work(group):
+        with pytest.raises(CollectiveError):
+            group.subgroup([0, 1], "ab"[group.rank]).barrier()
+
+    with staged(2) as stage:
+        stage.results(stage.launch(work, range(2)), within_s=30)

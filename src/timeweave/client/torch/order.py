@@ -4,8 +4,7 @@
    holds across all of a process's groups, for collectives and messages alike.
 2. It fails if that one does, unless that one was *excused* beforehand: the thread that made it had
    been told that its group is broken, so what the program then does with the tensors is meant.
-3. A failed call marks its outputs, but no byte that a call which can still succeed uses. If such
-   calls only read an output, the last of them marks it as it succeeds.
+3. A failed call marks its outputs, but no byte that a call which can still succeed uses.
 
 Most calls start at once. One that must wait, or that takes several stages, joins a backlog that a
 thread works through, and so do all that follow it in its *lane*: its group's collectives, or its
@@ -21,7 +20,6 @@ from collections import deque
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import partial
 
-import numpy as np
 from torch import Tensor
 
 from timeweave.client.arguments import overlap, poison
@@ -76,23 +74,6 @@ def wait_until_written(tensor: Tensor) -> None:
     for each in _unfinished.near(operands):
         if each.operands.clashes(operands) and not (each.excused and each.has_ended):
             each.wait()
-
-
-def _mark(out: np.ndarray, inner: list[np.ndarray], others: list[Work]) -> None:
-    """Only while a call on these bytes has yet to end, so the program has not refilled them."""
-    both = [out, *inner]
-    users = [each for each in dict.fromkeys(others) if overlap(both, each.operands.used.arrays)]
-    if any(each.error or overlap(both, each.operands.written.arrays) for each in users):
-        return
-    for reader in (each for each in users if not each.is_ending):
-        reader.marks.append(lambda: _mark(out, inner, [*users, *_unfinished_but_failed()]))
-        if not reader.is_ending:  # asked again, so that no lock is needed
-            return
-    poison([out], inner)
-
-
-def _unfinished_but_failed() -> list[Work]:
-    return [work for work in _unfinished if not work.error]
 
 
 class Order:
@@ -163,7 +144,7 @@ class Order:
 
     def mark_failed(self, work: Work, holds_result: bool) -> None:
         """Rule 3. It also spares what failed calls were to read, so that they can be repeated."""
-        inputs, spared, users, is_later = work.operands.read, list(self._failed_inputs), [], False
+        inputs, spared, busy, is_later = work.operands.read, list(self._failed_inputs), [], False
         for other in _unfinished:
             if other is work:
                 if not work.excused:
@@ -174,15 +155,15 @@ class Order:
             elif other.error:
                 spared.append(other.operands.read)
             else:
-                users.append(other)
+                busy += other.operands.used.arrays
         self._failed_inputs.append(inputs)
         kept = [array for each in spared for array in each.arrays]
         for out in () if holds_result else Footprint(work.outs).arrays:
             # Inputs inside an output are overwritten, and then put back whole.
             inner = [data for data in inputs.arrays if overlap([data], [out])]
             is_input = any(each.__array_interface__ == out.__array_interface__ for each in inner)
-            if not (is_input or overlap([out], kept)):
-                _mark(out, inner, users)
+            if not (is_input or overlap([out], kept) or overlap([out, *inner], busy)):
+                poison([out], inner)
 
     def _in_the_way(self) -> Work | None:
         """The oldest open collective, if there is no room for another."""

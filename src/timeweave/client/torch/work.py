@@ -47,7 +47,7 @@ class Work(dist.Work):  # type: ignore[misc]
     parts: Sequence[Part] = ()
     timeout: timedelta | None = None  # the call's own, in place of the process group's
     entry: Entry | None = None
-    is_ending = has_ended = excused = is_polled = _holds_result = False
+    has_ended = excused = is_polled = _holds_result = False
     error: Exception | None = None
     # Only a message has this. It says why it can no longer succeed, which the group's failure
     # need not: one rank's exit leaves the others their messages.
@@ -64,7 +64,6 @@ class Work(dist.Work):  # type: ignore[misc]
         self.results = results
         self._lock = threading.RLock()
         self._actions: list[Callable[[], object]] = []
-        self.marks: list[Callable[[], object]] = []  # of failed calls' outputs, which it reads
 
     def wait(self, timeout: Duration | None = None) -> bool:
         """Raises CollectiveError. Running out of `timeout`, where given, breaks the group."""
@@ -315,11 +314,9 @@ class Work(dist.Work):  # type: ignore[misc]
 
     def _end(self) -> None:
         """With the lock held."""
-        order, self.is_ending = self.runner.order, True
+        order = self.runner.order
         if self.error:
             order.mark_failed(self, self._holds_result)
-        while self.marks:
-            self.marks.pop()()
         if self.entry:
             self.entry.end(failed=self.error is not None)
         actions, self._actions, self.has_ended = self._actions, [], True
