@@ -6,7 +6,7 @@ A lead from a tester, a model that had written none of the code. On four real ag
 The first error named only hosts that lacked data. In one simulated all-gather the error named the right host, but the verdict blamed the healthy root. The root counted each host's complaint alike,
 and hosts that only waited for the faulty one complained too, later.
 
-**Fix.** A host whose frames have failed for 16 s, or that is blamed for that long, passes a reform's test only once a full packet has gone there and back. Other hosts are not asked for one, and that host
+**Fix.** A host that [the verdict blames](small-mtu-host-left-out.md) for lost frames passes a reform's test only once a full packet has gone there and back. Other hosts are not asked for one, and that host
 only for two minutes, since TCP can work where the MTU is misstated. The root weighs each complaint by its age, against both ends. A sender with one deaf peer sends full packets to other hosts, and blames itself if five are lost.
 
 **Left.** On links of a few KB a second those five do not fit in the time, so the verdict can blame the receiver for a sender's fault. The text names both.

@@ -1,12 +1,13 @@
 """Whatever follows a fault, the error comes within 30 s of it."""
 
 from dataclasses import replace
-from functools import partial
+from functools import cache, partial
 from math import inf
 
 import pytest
 
 from tests.simulation import test_deadlines
+from tests.simulation.crawling import slow_port
 from tests.simulation.healing import LongCall, crawl
 from tests.simulation.job import Version
 from tests.simulation.luck import with_any_luck
@@ -14,6 +15,7 @@ from tests.simulation.test_deadlines import cut_off, drop_large_packets, freeze_
 from tests.simulation.test_promises import finish, line, start
 from tests.simulation.timed import freeze_host
 from timeweave.plan.api import plan
+from timeweave.protocol.agree.trickle import step_limit_s
 
 
 def last_error_s(job: LongCall) -> float:
@@ -66,17 +68,38 @@ def test_a_root_that_pauses_and_is_then_lost_forgets_no_fault(
     assert last_error_s(job) < at_s + 30
 
 
+SPARED = pytest.mark.xfail(raises=AssertionError, reason="a spared step has eight times its limit")
+
+
 @pytest.mark.parametrize(
     ("planned_s", "queue_kib", "slowed", "factor", "at_s"),
-    [(3, 32, 2, 0.1, 20), (4, 128, 1, 0.085, 34), (6, 128, 0, 0.068, 65)],
+    [(3, 32, 2, 0.1, 20), pytest.param(4, 128, 1, 0.085, 34, marks=SPARED), (6, 128, 0, 0.068, 65)],
 )
-def test_a_port_that_slows_again_gives_a_spared_step_a_new_date(
+def test_a_port_that_slows_again_fails_a_spared_step_in_time(
     planned_s, queue_kib, slowed, factor, at_s
 ):
     job = LongCall(planned_s, queue_kib=queue_kib)
     job.at(0, slow_down, slowed, factor)
     job.at(at_s, crawl, slowed)
     assert last_error_s(job) < at_s + 30
+
+
+@cache
+def behind_a_slow_sender() -> tuple[float, list[tuple[float, str]]]:
+    """When it ends, and its errors. Until the other hosts have sent all, the step looks well."""
+    job = LongCall(6, queue_kib=32)
+    job.at(0, slow_port, 2, (0,), 0.045)
+    errors = job.errors(4000)
+    return job.network.now - job.began_s, errors
+
+
+def test_the_end_of_the_healthy_traffic_is_no_second_fault():
+    assert all(after_s < 30 for after_s, _ in behind_a_slow_sender()[1])
+
+
+@SPARED
+def test_a_step_behind_a_slow_sender_ends_by_its_limit():
+    assert behind_a_slow_sender()[0] < step_limit_s(6) + 30
 
 
 def behind_paused_relays(

@@ -39,3 +39,18 @@ def test_the_others_are_in_reach_and_so_is_that_host_once_it_is_mended(collectiv
     network.largest[link] = 1 << 20
     network.run(network.now + 5)
     assert all(test.reached for test in tests)
+
+
+@pytest.mark.parametrize("frozen", [[3], [0], [0, 3]])
+def test_a_small_mtu_that_tcp_allows_for_costs_no_host_when_others_freeze(frozen):
+    job = start(star().slowed(10), "all-to-all", 1 << 18)
+    network, (_, small, other, _) = job.network, job.hosts
+    network.drops = lambda host, message, _: host is small and getattr(message, "padding", b"")
+    network.run(100, lambda: any(it.member.lookout.step for it in small.node.groups.values()))
+    for index in frozen:
+        job.hosts[index].pause()
+    network.run(network.now + 30)
+    assert job.clients[1].failure
+    contact = small.node.test_contact((other.name, other.incarnation), [small.name, other.name])
+    network.run(network.now + 10)
+    assert contact.reached

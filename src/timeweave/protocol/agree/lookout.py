@@ -155,10 +155,6 @@ class Lookout:
         trouble = worst([own, self.jam(now, uplink.root), roots := self._root_trouble()])
         if roots and roots.cause.kind == "silent":
             self._note_silent(roots.blamed)
-        is_blamed = roots and roots.cause.kind == "slow" and context.site.host in roots.blamed
-        deafness = worst([self.trouble, roots if is_blamed else None])
-        if deafness and now > deafness.since_s + limits.LAST_SLOWNESS_S:
-            context.peers.deaf_s = now
         silence = self._root_silence(now)
         if self.called_s is not None and not attentive:
             self._watch.set(limits.WATCH_S / 2)

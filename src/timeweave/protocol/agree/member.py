@@ -573,6 +573,8 @@ class Member:
         self.lookout.stop()
         self._exchange.close()
         site.steer.suspend_repairs(lost_hosts(verdict))
+        if verdict.cause.kind == "slow" and site.host in verdict.blamed:
+            self._context.peers.deaf_s = self._now()
         self.callers.fail(self.for_clients(verdict), certain or not self._vote)
         self._context.shelf.want(self._on_slice, ())
         if self.table.active and not self._context.family:

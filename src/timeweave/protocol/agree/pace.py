@@ -7,7 +7,6 @@ HIDING_S behind, since hosts on healthy links hide a slow one until they are don
 A step that is set to pass its limit is a trouble of that date, which each host then times by
 itself. A call that has no such trouble after SPARED_S could only fail late, so it is *spared*: it
 has many times its limit, and as long as it moves, a connection that starves will have its turn.
-If it slows again, that is a new fault, and gives it a new date.
 """
 
 from __future__ import annotations
@@ -96,8 +95,6 @@ class Pace:
             elif step.stage is not Stage.CALLING:
                 self._kept_until_s = inf
             self._trickle = Trickle(step.stage_s) if is_moving else None
-        elif self.is_spared and self._trickle.has_slowed_again:
-            self.date_s = now - limits.HIDING_S
         is_late = now > self.date_s + limits.SPARED_S and not self._trouble
         has_woken, self._looked_s = now > self._looked_s + limits.PAUSE_S, now
         if deafness and not self.is_spared and (has_woken or self._standstill(now, hearing[1])):

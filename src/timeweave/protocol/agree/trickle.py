@@ -8,7 +8,6 @@ from __future__ import annotations
 
 from collections import deque
 from dataclasses import dataclass
-from itertools import pairwise
 from math import inf
 
 from timeweave.protocol.agree import limits
@@ -96,16 +95,6 @@ class Trickle:
         """Whether it has lately done at least one part in `ratio` of what was planned."""
         now, left = self._samples[-1]
         return (self._left_at(now - for_s) - left) * self._planned_s * ratio > for_s
-
-    @property
-    def has_slowed_again(self) -> bool:
-        """Whether it was set to keep its limit, and is no longer, as its rate has just halved."""
-        (now, left), for_s = self._samples[-1], limits.TRICKLE_S / 3
-        lefts = [self._left_at(now - part * for_s) for part in range(4)]
-        latest, *earlier = (before - after for after, before in pairwise(lefts))
-        room_s = self.began_s + MARGIN * step_limit_s(self._planned_s) - now
-        is_decisive = latest * room_s < left * for_s < min(earlier) * (room_s + for_s)
-        return is_decisive and 2 * latest < min(earlier)
 
     def is_behind(self, progress: float, in_s: float) -> bool:
         """Whether a host that has come so far would pass the limit at that rate."""

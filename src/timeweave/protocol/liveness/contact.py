@@ -1,6 +1,6 @@
 """Whether this host reaches another over the data links now, for a reform that has asked.
 
-Pings are small. So a host whose frames have lately failed must also get a full packet through.
+Pings are small. So a host that was just blamed for lost frames must also get a full packet through.
 """
 
 from __future__ import annotations
