@@ -20,6 +20,6 @@ that peer's repairs. Of 24 courses of that case, one still fails, after 68 s: th
 
 **Large packets.** Probes were small, so a link that lost only large packets passed for starvation. The first try took a probe that returns at once for proof that there is no queue.
 That was not enough: by then the only host with frames left for the victim was the slow one, whose probes all wait. So a small probe that returns is now followed by a full packet, for one peer at a time.
-Eight of those lost in a row show a cut. That costs up to one full packet in 1.25 s on a slow link, and a connection that starves for 24 s with such luck fails its step.
+Eight of those lost in a row show a cut. That costs up to one full packet in 1.25 s on a slow link, and a connection that starves for 24 s with such luck fails its step. One simulated step behind a port at 4.5%, with a queue of 16 KiB, failed after 40 s, and finished once those losses were not counted. Of 106 random ones at 4 to 10%, none failed late in its first 90 s.
 
 **Tests.** `tests/simulation/test_cut_in_a_slow_step.py`, and `test_a_harmless_slowing_hides_no_later_cut`.
