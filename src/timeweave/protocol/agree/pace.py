@@ -42,6 +42,7 @@ class Pace:
         self._looked_s = inf
         self._judged_s = 0.0  # for how long it had moved when it was last found to be behind
         self._jammed_s = -inf  # the latest look that found a long queue
+        self._busy_s = -inf  # the latest at which it moved well, and a queue explained silences
         self._trickle: Trickle | None = None  # once it moves
         self._trouble: Trouble | None = None
 
@@ -118,6 +119,8 @@ class Pace:
         trickle.note((now, step.left), *hearing, planned_s, self.is_spared)
         is_long = planned_s > limits.HIDING_S
         is_well = is_long and trickle.has_moved(limits.HIDING_S, WELL_RATIO * step.weight)
+        if is_well and hearing[1]:
+            self._busy_s = now
         # News of progress that has waited in a long queue is old, and proves nothing of the links.
         if is_well and not self._was_spared and now > self._jammed_s:
             self.date_s = max(self.date_s, now - 2 * limits.HIDING_S)
@@ -153,7 +156,7 @@ class Pace:
         return worst([trickling, deafness, self._standstill(now, hearing[1])])
 
     def _standstill(self, now: float, is_queued: bool) -> Trouble | None:
-        since_s = self._trickle.still_since_s if self._trickle else inf
+        since_s = max(self._trickle.still_since_s, self._busy_s) if self._trickle else inf
         if is_queued or now <= since_s + limits.LAST_SLOWNESS_S:
             return None
         return Trouble(since_s, limits.ROOT_GIVES_UP_S, STANDSTILL, cause=SILENT)
