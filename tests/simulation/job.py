@@ -18,6 +18,8 @@ from timeweave.protocol.slices import Slice
 from timeweave.protocol.sums import reference_reduce_scatter
 from timeweave.remote.messages import Assignment, GroupOrders, PlanKey
 
+TWO_VERSIONS = "hosts ran different versions of one step"
+
 
 class Violation(AssertionError):
     """A promise was broken."""
@@ -108,6 +110,8 @@ class StepData:
     witnesses: set = field(default_factory=set)  # clients that would tell a reform of the commit
     holders: set[int] = field(default_factory=set)  # ranks
     versions: dict[tuple, str] = field(default_factory=dict)  # by the ranks of each holder
+    suspended: set[tuple] = field(default_factory=set)  # those that only send, on a closed table
+    dropped: set[tuple] = field(default_factory=set)  # and of those, all that must hold again
     version: str = ""
     fallback: bool = False
     decided: bool = False
@@ -252,6 +256,7 @@ class Job:
     def committed(self, step: StepData) -> None:
         self.require(not step.failed_for_certain, "a step both committed and failed for certain")
         if not step.decided:
+            self.require(not step.dropped and len(set(step.versions.values())) < 2, TWO_VERSIONS)
             step.decided = True
             for out, expected in zip(step.out, self.expected(step), strict=True):
                 self.require(
@@ -278,7 +283,7 @@ class Client:
         self.failure, self.failed_s, self.joined_s = "", None, job.network.now
         self.certain, self.blamed, self.resumable = False, (), False
         self.tamper = lambda calls: calls
-        self.holds = self.gone = False
+        self.holds = self.gone = self._watches_tables = False
         self.frozen_s = self.gives_up_s = inf
         self._alive_s = self._asked_s = job.network.now
         job.running.add(self)
@@ -307,14 +312,32 @@ class Client:
 
     def held(self, number: int, version: str, fallback: bool) -> bool:
         step = self.job.steps[number]
-        fixed = {it for ranks, it in step.versions.items() if not self.job.only_sends(step, ranks)}
+        # Another host may have yet to hear of the change. It must hold again before any commit.
+        excused = step.dropped | (step.suspended - {self.ranks})
+        differing = {ranks for ranks, it in step.versions.items() if it != version}
+        self.job.require(differing <= excused, TWO_VERSIONS)
         step.version, step.fallback, self.holds = version, fallback, True
         step.versions[self.ranks] = version
         step.holders.update(self.ranks)
-        if len(step.holders) == self.job.size:
-            fixed.update(step.versions.values())
-        self.job.require(fixed <= {version}, "hosts ran different versions of one step")
+        step.suspended.discard(self.ranks)
+        step.dropped.discard(self.ranks)
+        if not self._watches_tables and self.job.only_sends(step, self.ranks):
+            self._watches_tables = True
+            self.member._take_table = partial(self._watch_table, self.member._take_table)
         return not self.gone
+
+    def _watch_table(self, take, table, open_step: int) -> None:
+        """Notes the one excuse for another version: a step that is dropped under a closed table."""
+        member = self.member
+        running, step = member.step, self.job.steps.get(member.number)
+        take(table, open_step)
+        holds = running and step and self.ranks in step.versions
+        if not holds or self.ranks in step.dropped or not self.job.only_sends(step, self.ranks):
+            return
+        if member.step is running:
+            (step.suspended.add if member.table.is_closed else step.suspended.discard)(self.ranks)
+        elif self.ranks in step.suspended:
+            step.dropped.add(self.ranks)
 
     def last_words(self) -> str:
         return "has left"

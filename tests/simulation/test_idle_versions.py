@@ -4,14 +4,17 @@ from random import Random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.simulation import test_experts
 from tests.simulation.experts import EXPERTS
-from tests.simulation.job import Job, Version
+from tests.simulation.job import TWO_VERSIONS, Job, Version, Violation
 from tests.simulation.test_agreement import cluster, warm
 from tests.simulation.test_direct import launched, on_a_star
 from tests.simulation.test_promises import finish
 from timeweave.protocol.agree import limits
+from timeweave.protocol.agree.member import Member
+from timeweave.protocol.agree.round import Round
 
 
 def publish(network, name):
@@ -154,6 +157,56 @@ def test_tokens_begin_again_under_another_rule(kind):
     for late, name in (0, "direct"), (5, "relayed"):
         job.network.controller.current = versions[name]
         assert late_for_a_change(job, [late], 5, f"new{late}") == f"new{late}"
+
+
+def never_close_the_table(patch):
+    take = Member._take_table
+
+    def take_as_open(self, table, open_step):
+        self._closed_step = open_step
+        take(self, replace(table, is_closed=False), open_step)
+
+    patch.setattr(Member, "_take_table", take_as_open)
+
+
+def keep_the_step(patch):
+    patch.setattr(Member, "_drop_step", lambda _: None)
+
+
+def vote_again_without_holding(patch):
+    hold, told = Member._hold, set()
+
+    def hold_once(self):
+        if (self, self.number) in told:
+            self._tell_clients = lambda _: True
+        hold(self)
+        vars(self).pop("_tell_clients", None)
+        if self._vote:
+            told.add((self, self.number))
+
+    patch.setattr(Member, "_hold", hold_once)
+
+
+def let_receivers_begin_again(patch):
+    patch.setattr(Round, "may_begin_again", property(lambda self: not self.all_called))
+
+
+@pytest.mark.parametrize(
+    ("plant", "sends"),
+    [
+        (never_close_the_table, [(0, 1), (2, 1)]),
+        (keep_the_step, [(0, 1), (2, 1)]),  # it never commits
+        (vote_again_without_holding, [(0, 1), (2, 1)]),
+        (let_receivers_begin_again, [(0, 1), (1, 2)]),
+    ],
+)
+def test_the_check_for_one_version_finds_a_planted_bug(monkeypatch, plant, sends):
+    counts = np.zeros((3, 3), np.int64)
+    counts[tuple(np.transpose(sends))] = 8
+    plant(monkeypatch)
+    job = lingering(3, counts)
+    with pytest.raises(Violation, match=TWO_VERSIONS):
+        late_for_a_change(job, [2], 5)
 
 
 @pytest.mark.xfail(strict=True, reason="a host that has received its whole result keeps it")
