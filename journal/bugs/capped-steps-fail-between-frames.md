@@ -6,7 +6,7 @@ Found by a model that was fixing [their excess](small-groups-pass-ceiling.md). S
 
 **Fix.** No advice spaces a step's frames over 20 s apart. Frames that cross a ceiling take at most 30 ms there, down to 4 KiB, so that hundreds of groups fit in that time.
 
-**Not chosen.** Counting the timetable as progress. A cut would then show only after the next frame, and so after more than 30 s.
+**Not chosen.** Counting the timetable as progress. A cut would then show only after the next frame, and so after more than 30 s. [It was chosen later](capped-waits-taken-for-trickles.md).
 
 **Limit.** Groups that need over 20 s for one frame to each peer pass the ceiling, and do not fail.
 

@@ -12,6 +12,7 @@ from timeweave.control.groups.coordinators import Coordinators
 from timeweave.model.groups_file import GroupsEntry, mix_of
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.protocol.send.ceilings import Debts
+from timeweave.protocol.tuning import LONGEST_GAP_S
 
 HOSTS = tuple(Host(f"h{number}") for number in range(4))
 PORTS = tuple(Link(it.name, "s", 100, max_gbps=10 if it.name == "h3" else None) for it in HOSTS)
@@ -122,4 +123,7 @@ def test_a_hundred_groups_with_small_calls_keep_to_it():
 
 
 def test_groups_of_one_frame_each_that_need_a_minute_together_do_not_fail():
-    assert share_of_ceiling(groups(40, 16 << 10), 150_000)
+    """They take `LONGEST_GAP_S` instead, and pass the ceiling by no more than that needs."""
+    need_s = 40 * 3 * (4 << 10) / (STAR.ceiling[6] / 150_000)
+    share = share_of_ceiling(groups(40, 16 << 10), 150_000)
+    assert 0.8 < share < 1.25 * need_s / LONGEST_GAP_S  # headers and statuses cross it too

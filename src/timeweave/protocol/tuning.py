@@ -36,7 +36,9 @@ LEAD_SPENT = 0.33  # of that, which a step above its planned speed gives back wh
 LAGGARDS = 0.05  # of a group's hosts, that must catch up with its common time; the others wait
 # A wrong estimate must not fail a step, so no pace is slower than both. Windows still guard links.
 LONGEST_PACE_S, LONGEST_PACE_RATIO = 10.0, 10
-LONGEST_GAP_S = 20.0  # between a step's frames, for a ceiling's sake; it fails if none comes in 24
+LONGEST_GAP_S = (
+    20.0  # between a step's frames, for a ceiling's sake; the root may not know its rivals
+)
 MOST_PAID_AHEAD = 0.1  # of a timetable, by a step that shares a link with `max_gbps`
 LONGEST_DEBT_S = 2.0  # for which earlier steps may hold a step back on a link with `max_gbps`
 

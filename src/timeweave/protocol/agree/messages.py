@@ -57,12 +57,17 @@ class Call(Datagram):
     balance: int  # the hosts' balances add up to 0 when all pairs' counts agree
     brief: bool = False  # it runs to its end without the root's go-ahead
     planned_s: float = 0.0
-    progress: float = 0.0  # in receiving its `due_bytes`
+    # In receiving its `due_bytes`; and if it sends under a ceiling, then in keeping its timetable.
+    progress: float | tuple[float, float] = 0.0
     uneven: bool = False  # it has counts or tokens, so no host alone can tell how long it takes
     load: Load | None = None  # if the root wants it
     due_bytes: int | None = None  # until it has begun
     age_s: float = 0.0  # since it began
     crowd: int = 1  # long steps, of any group, that share the host's links
+
+    @property
+    def received(self) -> float:
+        return self.progress[0] if isinstance(self.progress, tuple) else self.progress
 
 
 class Vote(Datagram, tag=0):

@@ -138,8 +138,12 @@ class Round:
 
     @property
     def left(self) -> float:
-        """The share of the step, as the hosts last said."""
-        return sum(max(1 - self.calls[i].progress, 1e-6) for i in self._waiting) / len(self.calls)
+        """The share of the step, as the hosts last said. Waiting for a ceiling is progress too."""
+        left = sum(max(1 - self.calls[i].received, 1e-6) for i in self._waiting) / len(self.calls)
+        paid = [it.progress[1] for it in self.calls.values() if isinstance(it.progress, tuple)]
+        if not paid or any(call.due_bytes is None for call in self.calls.values()):
+            return left  # a host's first word must not make it grow
+        return left * (1 - sum(paid) / len(paid) / 2)
 
     @property
     def weight(self) -> float:
@@ -154,7 +158,7 @@ class Round:
         much = sum(call.due_bytes or 0 for call in self.calls.values()) / len(self.calls) / 2
         calls = (self.calls[i] for i in self._waiting)
         needy = (call for call in calls if call.due_bytes is None or call.due_bytes >= much)
-        return min((call.progress for call in needy), default=1.0)
+        return min((call.received for call in needy), default=1.0)
 
     def too_slow(self, now: float, planned_s: float, slow_links: list[str]) -> str:
         hosts = abridge([self._roster.hosts[i] for i in self._waiting])

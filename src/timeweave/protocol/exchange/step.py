@@ -140,7 +140,12 @@ class Step:
         return self._program.received_bytes
 
     @property
-    def progress(self) -> float:
+    def progress(self) -> float | tuple[float, float]:
+        """As the root is told it. Under a ceiling, frames are too far apart to judge a rate by."""
+        return (self.received, self._sending.paid_share()) if self._capped_s else self.received
+
+    @property
+    def received(self) -> float:
         """The share that has come of all that this host must receive.
 
         A schedule may first gather terms at relays for long, so those count towards the rest.

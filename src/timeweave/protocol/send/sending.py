@@ -48,14 +48,23 @@ class Sending:
         self.whole, self._reports, self.is_advised = False, True, False
         self.confirmed = brief
         self.capped_s = 0.0  # that its timetable needs of the links with a ceiling
-        self._crawl = 0.0
+        self._gap = self._paid = 0.0
         self.rivals = 0  # the most groups that have shared those while it took advice
         self._scarce, self._sampled, self._expected = scarce, packing.NOTHING, flow.packing.ratios
         self.refused_s: dict[int, float] = {}  # when each peer last had no room for a frame
 
     def cap(self, capped_s: float, gap: float) -> None:
-        """Advice may then slow it to its part, but a long `gap` between frames would fail it."""
-        self.capped_s, self._crawl = capped_s, (gap - min(self._lead, 0)) / tuning.LONGEST_GAP_S
+        """Advice may then slow it to its part. `gap` is between its frames, in timetables."""
+        self.capped_s, self._gap = capped_s, gap
+
+    def paid_share(self) -> float:
+        """Of its timetable and the wait before that. A frame that is unanswered stops it."""
+        progress, start = self.run.progress(), min(self._lead, 0)
+        if not progress.unacknowledged:
+            return 1.0
+        due = float(self.run.program.sends["due_s"][-progress.unacknowledged])
+        self._paid = max(self._paid, (min(progress.position_s, due, 1) - start) / (1 - start))
+        return self._paid
 
     def confirm(self) -> None:
         self.confirmed = True
@@ -142,7 +151,7 @@ class Sending:
             return
         if self.capped_s:
             self.rivals = max(self.rivals, busy, self.flow.party.steering.crowd, 1)
-            part = max(1 / (self.capped_s * self.rivals), self._crawl)
+            part = max(1 / (self.capped_s * self.rivals), self._gap / tuning.LONGEST_GAP_S)
             self._least_speed = min(self._least_speed, part)
         self._speed, self.is_advised = max(pace.free or pace.speed, self._least_speed), True
         if pace.free:

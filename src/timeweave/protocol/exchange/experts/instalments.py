@@ -78,7 +78,7 @@ class Instalments:
     @property
     def progress(self) -> float:
         begun = zip(self._steps, self._shares, strict=False)
-        return 1.0 if self.whole else sum(step.progress * share for step, share in begun)
+        return 1.0 if self.whole else sum(step.received * share for step, share in begun)
 
     def confirm(self) -> None:
         for step in self._steps:
