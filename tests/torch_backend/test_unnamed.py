@@ -204,7 +204,7 @@ def test_what_belongs_to_the_process_is_left_alone():
     kit = SimpleNamespace(writer=writer, queue=Queue(), count=0)
     (model := nn.Identity()).register_forward_hook(lambda *_: kit.count)
     saver = saver_of(model)
-    made = {"lock": threading.Lock(), "batches": iter([1]), "other": nn.Identity()}
+    made = {"lock": threading.Lock(), "batches": iter([1]), "rows": torch.utils.data.Dataset()}
     vars(kit).update(made, count=1)
     images = save(saver)
     writer.lines.append("sent")

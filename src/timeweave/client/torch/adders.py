@@ -17,11 +17,19 @@ from types import CodeType, FunctionType
 from typing import Any, NamedTuple
 
 from timeweave.client.torch.census import all_instances
-from timeweave.client.torch.fields import ATTRIBUTES, TRAINED, Fields, access_to, are_programs
+from timeweave.client.torch.fields import (
+    ATOMS,
+    ATTRIBUTES,
+    TRAINED,
+    Fields,
+    access_to,
+    are_programs,
+)
 from timeweave.client.torch.variables import Variable
 
 ADDS_HOOK = re.compile(r"register_\w*hook")
 COLLECTIONS = list, dict, set
+MOST_ENTRIES = 1024  # that a collection of flags has before the loop
 
 
 class Adder(NamedTuple):
@@ -48,23 +56,27 @@ class Adder(NamedTuple):
     def tested(self) -> Iterator[Variable]:
         """The variables in the conditions that skip such a call, or return before it."""
         steps, lines = list(dis.get_instructions(self.code)), set[int]()
+        needed = set[str]()  # to be true, so that clearing one would not bring the hook back
         for call in filter(self._adds, steps):
             jumps = [it for it in steps if "_IF_" in it.opname and it.offset < call.offset]
             for jump in jumps:
                 skipped = (it for it in steps if jump.offset < it.offset < jump.argval)
                 if any(it is call or it.opname.startswith("RETURN") for it in skipped):
                     lines.add(_place(jump)[0])
+                if jump.opname.endswith("IF_FALSE") and call.offset < jump.argval:
+                    needed.add(_subject(steps[: steps.index(jump)]))
         tests = (it for it in steps if _place(it)[0] in lines and it.opname.startswith("LOAD"))
         names = [it.argval for it in tests if type(it.argval) is str]
         for name in names:
             variable = Variable(self.homes.get(name, self.names), name)
             if not (fields := variable.read()):
                 continue  # a flag has a value before the loop
-            yield variable
-            it = fields["value"]
+            if (it := fields["value"]) is True or name not in needed:
+                yield variable
             is_plain = access_to(it.__class__) is ATTRIBUTES and not isinstance(it, TRAINED)
             if is_plain and hasattr(it, "__dict__"):
-                yield from (Variable(it, attribute) for attribute in names)
+                flags = (each for each in names if each not in needed or vars(it).get(each) is True)
+                yield from (Variable(it, attribute) for attribute in flags)
 
     def _adds(self, step: dis.Instruction) -> bool:
         is_name = step.opname.startswith("LOAD") and step.opname != "LOAD_CONST"
@@ -115,20 +127,27 @@ def _own_names(code: CodeType) -> tuple[str, ...]:
 
 
 class Flags:
-    def __init__(self, adders: Iterable[Adder]) -> None:
+    """A flag is a variable, or an entry of a collection in one."""
+
+    def __init__(self, adders: Iterable[Adder], saved: Container[int]) -> None:
+        """`saved` has the ids of the collections that a load puts back whole."""
         self.lacking: set[str] = set()  # the paths of those that were set only in a loaded image
-        self._given = [
-            (f"{adder.path}/{variable.name}", variable, given)
-            for adder in adders
-            for variable in adder.tested()
-            if _is_clear(given := variable.read())
+        tested = [(f"{at.path}/{it.name}", it, it.read()) for at in adders for it in at.tested()]
+        self._given = [each for each in tested if _is_clear(each[2])]
+        self._collections = [
+            (path, it, given["value"].copy())
+            for path, it, given in tested
+            if type(given.get("value")) in COLLECTIONS and len(given["value"]) <= MOST_ENTRIES
+            if id(given["value"]) not in saved
         ]
 
     def get(self) -> list[str]:
         """The paths of those that are set."""
-        return sorted({path for path, it, given in self._given if _is_set(it, given)})
+        paths = {path for path, it, given in self._given if _is_set(it, given)}
+        return sorted(paths.union(*(_set_entries(*each) for each in self._collections)))
 
-    def load(self, paths: list[str]) -> None:
+    def load(self, saved: list[str]) -> None:
+        paths = set(saved)
         for path, it, given in self._given:
             if path in paths and given and not _is_set(it, given):
                 self.lacking.add(path)
@@ -136,6 +155,36 @@ class Flags:
                 it.write(given)
                 if isinstance(value := given.get("value"), COLLECTIONS):
                     value.clear()
+        for path, it, first in self._collections:
+            entries = _set_entries(path, it, first)
+            self.lacking |= {each for each in paths - entries.keys() if each.startswith(f"{path}/")}
+            for key in reversed([key for each, key in entries.items() if each not in paths]):
+                if type(held := it.read()["value"]) is set:
+                    held.remove(key)
+                elif type(held) is dict and key in first:
+                    held[key] = first[key]
+                else:
+                    del held[key]
+
+
+def _set_entries(path: str, it: Variable, first: Any) -> dict[str, Any]:
+    """By path, the keys that are new, or whose first value was a flag's and has changed."""
+    now: Any = it.read().get("value")
+    if type(now) is not type(first):
+        return {}
+    keys: list[Any] = list(range(len(first), len(now)) if type(now) is list else {*now} - {*first})
+    for key, value in first.items() if type(now) is dict else ():
+        if (value is None or type(value) is bool) and now.get(key, value) is not value:
+            keys.append(key)
+    return {f"{path}/{k if type(k) in (*ATOMS, tuple) else id(k)!a}": k for k in keys}
+
+
+def _subject(steps: list[dis.Instruction]) -> str:
+    """The name of `x`, if these end with the condition `x`, `x > 1` or `x >= 1`."""
+    steps = [it for it in steps if it.opname not in ("TO_BOOL", "EXTENDED_ARG")]
+    is_bound = steps[-1].argval in (">", ">=") and type(steps[-2].argval) is int
+    last = steps[-3 if is_bound and steps[-2].opname.startswith("LOAD") else -1]
+    return str(last.argval) if last.opname.startswith("LOAD") else ""
 
 
 def _is_clear(fields: Fields) -> bool:

@@ -7,7 +7,8 @@ in every process by its path, such as `model._modules['norm']._buffers`.
 2. An image has each field that is no longer the given one, and the elements of every tensor.
 3. Elements that a `state_dict` has shown are in that one's image, and are only pointed to.
 4. What cannot be saved is refused, by its path, after the step that stored it.
-5. Some objects are only *reached*, as by a hook. What cannot be saved of those is left as it is.
+5. Some objects are only *reached*, as by a hook. What cannot be saved of those is left as it is,
+   with the flags and numbers that are assigned only together with it.
 """
 
 from __future__ import annotations
@@ -15,12 +16,12 @@ from __future__ import annotations
 import importlib
 import io
 import pickle
-from collections import deque
-from collections.abc import Hashable, Iterable, Iterator, Mapping
+from collections import defaultdict, deque
+from collections.abc import Container, Hashable, Iterable, Iterator, Mapping
 from operator import is_
-from types import FunctionType, MethodType, ModuleType, SimpleNamespace
+from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
-from weakref import ref
+from weakref import WeakValueDictionary, ref
 
 import numpy as np
 import torch
@@ -34,6 +35,7 @@ from torch.utils.hooks import RemovableHandle
 
 from timeweave.client.torch import layout, training
 from timeweave.client.torch.closures import Closures, given_cells
+from timeweave.client.torch.companions import Companions
 from timeweave.client.torch.ddp import UsedParameters
 from timeweave.client.torch.fields import (
     ATOMS,
@@ -52,6 +54,7 @@ from timeweave.client.torch.fields import (
 from timeweave.client.torch.handles import Handles, Hook
 from timeweave.client.torch.leftovers import Finished, Graphs, Iterators, drop, is_passing
 from timeweave.client.torch.pickling import CANNOT_PICKLE, reduce_mesh, unpickle
+from timeweave.client.torch.variables import Variable
 from timeweave.errors import InputError
 from timeweave.signals import raise_if_handlers
 
@@ -99,6 +102,9 @@ class Contents:
         self.edges: list[tuple[str, Any]] = []  # the code and the trainers that it holds
         self.trainers: set[int] = set()  # by id
         self.reached: set[int] = set()  # likewise
+        self.helpers: set[int] = set()  # the trainers that it holds other than through a hook
+        self.companions = Companions()
+        self.built = WeakValueDictionary[int, Any]()  # by id, the modules from before the loop
         self._objects: dict[str, Any] = {}
         self._given: dict[str, _Given] = {}
         self._frozen: dict[str, Tensor] = {}
@@ -122,6 +128,9 @@ class Contents:
         while waiting:
             path, it = waiting.popleft()
             self._objects[path] = it
+            is_hooks = path.endswith(".__self__") or "_hooks[" in path
+            if id(it) in self.trainers and not is_hooks:
+                self.helpers.add(id(it))
             if id(it) in self.paths:
                 continue
             self.paths[id(it)] = path
@@ -132,9 +141,10 @@ class Contents:
                 self.edges.append((path, it))
             if not (access := access_to(it.__class__)):
                 continue
-            if _is_trainer(it, held := access.read(it)):
+            if is_trainer(it, held := access.read(it)):
                 self.edges.append((path, it))
                 self.trainers.add(id(it))
+                self.helpers |= set() if is_hooks else {id(it)}
                 continue
             if id(it) not in self._fsdps and access.write is not write_nothing:
                 self._given[path] = _Given(it, access, held)
@@ -167,6 +177,7 @@ class Contents:
             for path, (it, access, fields) in self._given.items()
             if not _holds_just(it, fields) and (change := _change(fields, access.read(it)))
         }
+        self._leave_companions(changes)
         for values in (change.values for change in changes.values()):
             for key in [key for key in values if type(key) is str and drop(values[key])]:
                 del values[key]
@@ -252,7 +263,9 @@ class Contents:
     def _savable(self, change: Change) -> Change:
         def can_save(value: Any) -> bool:
             try:
-                _DataPickler(io.BytesIO(), self.paths, self._closures).dump(value)
+                pickler = _DataPickler(io.BytesIO(), self.paths, self._closures)
+                pickler.built = self.built
+                pickler.dump(value)
             except Exception as error:
                 raise_if_handlers(error)
                 return False
@@ -265,6 +278,22 @@ class Contents:
         values = {key: value for key, value in change.values.items() if can_save(key)}
         left = tuple(key for key, value in values.items() if not can_save(value))
         return Change(change.removed, values | dict.fromkeys(left), None, left)
+
+    def _leave_companions(self, changes: dict[str, Change]) -> None:
+        def place(path: str, key: Any) -> tuple[int, Any]:
+            if type(it := self._given[path].it) is not Variable:
+                return id(it), key
+            return 0 if type(it.home) is CellType else id(it.home), it.name
+
+        left = defaultdict(list)
+        for home, name in (place(path, key) for path, it in changes.items() for key in it.left):
+            left[home].append(name)
+        for path, change in changes.items() if left else ():
+            for key, value in change.values.items():
+                home, name = place(path, key)
+                others = left.get(home, ()) if type(value) in ATOMS else ()
+                if any(self.companions.goes_with(name, other) for other in others):
+                    changes[path] = change._replace(left=(*changes[path].left, key))
 
     def _add_tensor(self, path: str, tensor: Tensor) -> None:
         if is_lazy(tensor):
@@ -303,7 +332,7 @@ def _members(path: str, it: Any, access: Access, held: Fields) -> Iterator[tuple
             yield path + access.label.format(key if isinstance(key, str) else number), value
 
 
-def _is_trainer(it: Any, fields: Fields) -> bool:
+def is_trainer(it: Any, fields: Fields) -> bool:
     """A model may point back to an object that drives it, which is then only reached."""
     if "__class__" not in fields or isinstance(it, TRAINED):
         return False
@@ -395,12 +424,15 @@ class _Pickler(pickle.Pickler):
 class _DataPickler(_Pickler):
     """It refuses an object for which a copy would not do."""
 
+    built: Container[int] = ()
+
     def reducer_override(self, value: Any) -> Any:
         home = type(value).__module__
         is_foreign = (
             access_to(value.__class__) is ATTRIBUTES and home.partition(".")[0] not in LIBRARIES
         )
         is_unique = isinstance(value, (*TRAINED, DataLoader, Dataset, Iterator, RemovableHandle))
+        is_unique &= not isinstance(value, nn.Module) or id(value) in self.built
         if is_unique or is_passing(value) or (is_foreign and not is_programs(home)):
             raise pickle.PicklingError
         return super().reducer_override(value)

@@ -17,9 +17,14 @@ from functools import partial
 from types import FunctionType, MethodType
 from typing import Any, NamedTuple
 
+import numpy as np
+from torch import Tensor
 from torch.utils.hooks import RemovableHandle
+from xxhash import xxh3_64
 
+from timeweave.client.torch import layout
 from timeweave.client.torch.census import after_each
+from timeweave.client.torch.fields import ATOMS
 from timeweave.errors import InputError
 
 
@@ -28,6 +33,7 @@ class Hook(NamedTuple):
     key: int
     function: Any
     is_renewed: bool  # it has taken the place of its like before
+    digest: int | None  # of the data that it held when it was added
     has_handle: bool = False  # in the state, so that a spare can remove it too
 
 
@@ -39,13 +45,14 @@ class Handles:
         self._brought: set[int] = set()  # the keys of those that this process did not have
         self._renewed: set[int] = set()  # and of those that the program replaces
         self._tables: dict[int, dict[Any, Any]] = {}  # by key, at the last save or load
+        self._digests: dict[int, int | None] = {}  # by key
 
     def watching(self) -> AbstractContextManager[None]:
         return after_each(RemovableHandle, "__init__", self._adding)
 
     def among(self, added: Iterable[tuple[Any, Any]]) -> list[Hook]:
         """`added` pairs what may be a table of hooks with its new entries."""
-        hooks = []
+        hooks, digests = [], {}
         for table, new in added:
             if type(table) is OrderedDict:
                 kinds = {k: _kind(it) for k, it in new.items() if type(k) is int and callable(it)}
@@ -53,7 +60,10 @@ class Handles:
                 for key, kind in kinds.items():
                     is_renewed = self._first.setdefault((id(table), kind), key) != key
                     is_renewed |= key in self._renewed
-                    hooks += [Hook(table, key, new[key], is_renewed)] if counts[kind] == 1 else []
+                    digests[key] = self._digests.get(key)
+                    if counts[kind] == 1:
+                        hooks.append(Hook(table, key, new[key], is_renewed, digests[key]))
+        self._digests = digests
         self._tables = {hook.key: hook.table for hook in hooks}
         return hooks
 
@@ -64,17 +74,21 @@ class Handles:
     def note_load(self, hooks: list[Hook], present: set[int]) -> None:
         self._renewed |= self._tables.keys() - present | {it.key for it in hooks if it.is_renewed}
         self._loaded = {it.key: it for it in hooks}
+        self._digests |= {it.key: it.digest for it in hooks}
         self._brought |= self._loaded.keys() - present
         self._tables = {hook.key: hook.table for hook in hooks}
 
     def _adding(self, handle: RemovableHandle) -> None:
         """PyTorch makes the handle, and then stores its argument `hook` under the handle's id."""
-        table = handle.hooks_dict_ref()
+        table, caller = handle.hooks_dict_ref(), sys._getframe(2).f_locals
+        new, is_lasting = caller.get("hook"), getattr(caller.get("self"), "is_leaf", True)
+        self._digests[handle.id] = digest = _digest(new) if is_lasting else None
         for key in [key for key, it in self._loaded.items() if it.table is table]:
-            old, new = self._loaded[key].function, sys._getframe(2).f_locals.get("hook")
+            old = self._loaded[key].function
             if _kind(old) != _kind(new):
                 continue
             is_same = _held(old, int, float) == _held(new, int, float)
+            is_same &= bool(self.lacking_flags) or self._loaded[key].digest in (None, digest)
             is_second = not (is_same or key in self._renewed or _may_change(new))
             is_added = key in table and is_second and not self.lacking_flags
             is_replaced = key not in table and (self._loaded[key].has_handle or not is_second)
@@ -97,6 +111,20 @@ class Handles:
 def _kind(hook: Any) -> tuple[Any, ...]:
     """Its code, and the names that it holds, such as that of the weight which it prunes."""
     return _parts(hook)[0], *_held(hook, str)
+
+
+def _digest(hook: Any) -> int:
+    """Of its masks, lists of indices and the like."""
+    digest = xxh3_64()
+    for part in _parts(hook):
+        for it in part if type(part) in (list, tuple) else [part]:
+            if type(it) is Tensor and layout.has_bits(it) and not it.requires_grad:
+                digest.update(layout.bytes_of(it).data)
+            elif type(it) is np.ndarray and not it.dtype.hasobject:
+                digest.update(it.tobytes())
+            elif type(it) in ATOMS or type(it) in (slice, range):
+                digest.update(ascii([it]).encode())
+    return digest.intdigest()
 
 
 def _may_change(hook: Any) -> bool:

@@ -2,11 +2,14 @@
 
 from __future__ import annotations
 
+import inspect
+import io
 import pickle
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, NoReturn
+from weakref import WeakValueDictionary
 
 import torch
 import torch.distributed as dist
@@ -38,6 +41,16 @@ def is_iterator(it: Any) -> bool:
     return is_builtin and isinstance(it, Iterator) and bool(getattr(it, "gi_frame", True))
 
 
+def has_position(it: Any) -> bool:
+    return is_iterator(it) or _is_loaders(it)
+
+
+def _is_loaders(it: Any) -> bool:
+    """Not so with persistent workers, whose iterator is also the one that is made anew."""
+    is_one = type(it).__module__ == DataLoader.__module__ and isinstance(it, Iterator)
+    return is_one and not it._persistent_workers
+
+
 def refuse_iterator(path: str) -> NoReturn:
     raise InputError(f"{path} is an iterator, which cannot be put back: keep a count")
 
@@ -49,7 +62,7 @@ class Iterators:
         self._given: dict[str, tuple[Any, bytes]] = {}
 
     def note(self, path: str, it: Any) -> None:
-        if is_iterator(it):
+        if has_position(it):
             self._given[path] = it, _position(path, it)
 
     def check(self) -> None:
@@ -58,10 +71,19 @@ class Iterators:
                 refuse_iterator(path)
 
 
+class _Positions(pickle.Pickler):
+    def persistent_id(self, it: Any) -> int | None:
+        if inspect.isgenerator(it) and inspect.getgeneratorstate(it) == inspect.GEN_CREATED:
+            return 0
+        return it._num_yielded if _is_loaders(it) else None
+
+
 def _position(path: str, it: Any) -> bytes:
     try:
         with warnings.catch_warnings(action="ignore"):  # Python 3.14 pickles none of `itertools`
-            return pickle.dumps(it.__length_hint__() if hasattr(it, "__length_hint__") else it)
+            shown = it.__length_hint__() if hasattr(it, "__length_hint__") else it
+            _Positions(text := io.BytesIO()).dump(shown)
+            return text.getvalue()
     except CANNOT_PICKLE:
         refuse_iterator(path)
 
@@ -94,6 +116,11 @@ class Graphs:
 
     def __init__(self) -> None:
         self.are_guarded = False
+        self._exempt = WeakValueDictionary[int, Tensor]()
+
+    def exempt(self, tensors: Iterable[Tensor]) -> None:
+        """A spare makes the graphs from before the loop for itself."""
+        self._exempt.update({id(it): it for it in tensors if type(it) is Tensor and not it.is_leaf})
 
     @contextmanager
     def guarded(self, are_guarded: bool) -> Iterator[None]:
@@ -111,6 +138,8 @@ class Graphs:
                     "and a failure would lose: detach it, or make those passes in one step"
                 )
 
+        if id(tensor) in self._exempt:
+            return
         with suppress(RuntimeError):  # as for a view whose base has changed, which autograd refuses
             if (node := tensor.grad_fn) and __name__ not in node.metadata:
                 node.metadata[__name__] = path

@@ -12,6 +12,7 @@ import dis
 import sys
 from collections import deque
 from collections.abc import Iterable
+from concurrent.futures import Executor
 from queue import Queue
 from threading import Thread
 from traceback import walk_stack
@@ -19,13 +20,14 @@ from types import CellType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 from torch import Tensor, nn
-from torch.utils.data import Dataset, Sampler
+from torch.autograd import Function
+from torch.utils.data import DataLoader, Dataset, Sampler
 
 from timeweave.client.torch import layout
 from timeweave.client.torch.adders import Adder
 from timeweave.client.torch.bulk import Bulk
 from timeweave.client.torch.closures import nested, running_cell
-from timeweave.client.torch.contents import Contents
+from timeweave.client.torch.contents import Contents, is_trainer
 from timeweave.client.torch.fields import (
     ATOMS,
     ATTRIBUTES,
@@ -38,9 +40,12 @@ from timeweave.client.torch.fields import (
     holds_job,
     is_programs,
 )
+from timeweave.client.torch.leftovers import has_position
 from timeweave.client.torch.variables import Variable
 
-CALLED_BY_PYTORCH = {"forward", "step", "get_lr"}
+CALLED_BY_PYTORCH = {"forward", "step", "get_lr", "backward", "setup_context"}
+OF_PROCESS = DataLoader, Dataset, Sampler, Queue
+VARIABLE = Access(Variable.read, Variable.write, " {}")
 
 
 class Reach:
@@ -50,16 +55,21 @@ class Reach:
         self._waiting = deque[tuple[str, Any]]()
         self._seen: dict[Any, Any] = {}  # by id, or by a namespace's id and a name
         self._names = {"__call__"}  # and all that the code found has
+        self._assigned: set[str] = set()  # those of them that it gives to an attribute
         self._owners: dict[str, Any] = {}  # of which only the attributes with those names count
-        frames = (frame for frame, _ in walk_stack(sys._getframe()))
+        self._iterators: list[tuple[str, Any, Any]] = []  # in objects, with paths and keys
+        frames = [frame for frame, _ in walk_stack(sys._getframe(1))]
         self._running = {frame.f_code: frame.f_globals for frame in frames}
+        for frame in frames:
+            if are_programs(frame.f_globals):
+                contents.companions.note(frame.f_code, frame.f_lasti)
 
     def add(self, modules: dict[str, nn.Module], adders: list[Adder]) -> None:
         """Adds all of it to the contents. `modules` are the unnamed ones, by path."""
         self._waiting += self._contents.edges
         for path, it in modules.items():
             self._waiting.append((path, type(it)))
-            self._take(path, it, all_but({"_parameters", "_buffers", "_modules"}))
+            self._take(path, it, all_but({"_parameters", "_buffers"}))
             for name in sorted(it._non_persistent_buffers_set):
                 self._variable(f"{path}._buffers", it._buffers, name)
         for adder in adders:
@@ -68,11 +78,25 @@ class Reach:
             while self._waiting:
                 self._visit(*self._waiting.popleft())
             for path, owner in self._owners.items():
-                is_trained = isinstance(owner, type) and issubclass(owner, TRAINED)
+                is_trained = isinstance(owner, type) and issubclass(owner, (*TRAINED, Function))
                 names = self._names | CALLED_BY_PYTORCH if is_trained else self._names
-                for name in sorted(names & vars(owner).keys()):
+                for name in sorted(names & vars(owner).keys() | self._assigned):
                     if name == "__call__" or not name.startswith("__"):
                         self._variable(path, owner, name)
+        for path, owner in self._owners.items():
+            self._companions(path, owner)
+        for path, key, iterator in self._iterators:
+            if type(key) is not str or key in self._names:
+                self._contents.iterators.note(path, iterator)
+
+    def _companions(self, path: str, owner: Any) -> None:
+        """The attributes that are assigned just when a number that counts is. Not their insides."""
+        held, goes_with = vars(owner), self._contents.companions.goes_with
+        notes = [name for name in self._names & held.keys() if type(held[name]) in ATOMS]
+        for name in sorted(held.keys() - self._names):
+            is_paired = any(goes_with(name, note) and goes_with(note, name) for note in notes)
+            if is_paired and not isinstance(owner, type | ModuleType):
+                self._contents.add_reached(f"{path}.{name}'s", Variable(owner, name), VARIABLE)
 
     def _later_hooks(self, adder: Adder) -> None:
         """The variables of one that the loop may add are needed as they are now."""
@@ -118,11 +142,15 @@ class Reach:
     def _code(self, code: CodeType, names: dict[str, Any]) -> None:
         for each in nested(code):
             self._follow(dis.get_instructions(each), names)
+            if are_programs(names):
+                self._contents.companions.note(each)
 
     def _follow(self, steps: Iterable[dis.Instruction], names: dict[str, Any]) -> None:
         for step in steps:
             if step.opname.endswith(("_ATTR", "_METHOD", "_CONST")) and type(step.argval) is str:
                 self._names.add(step.argval)
+                if step.opname == "STORE_ATTR":
+                    self._assigned.add(step.argval)
             elif step.opname.endswith(("_GLOBAL", "LOAD_NAME")) and are_programs(names):
                 self._variable(names["__name__"], names, step.argval)
 
@@ -131,10 +159,10 @@ class Reach:
         if (key := (id(home), name)) not in self._seen:
             self._seen[key] = it = Variable(home, name)
             self._contents.iterators.note(f"{path}.{name}", it.read().get("value"))
-            self._take(f"{path}.{name}'s", it, Access(Variable.read, Variable.write, " {}"))
+            self._take(f"{path}.{name}'s", it, VARIABLE)
 
     def _object(self, path: str, it: Any) -> None:
-        if isinstance(it, (*TRAINED, Dataset, Sampler, Queue)):
+        if isinstance(it, TRAINED + OF_PROCESS):
             return
         if not (access := access_to(it.__class__)):
             return
@@ -146,9 +174,16 @@ class Reach:
             is_plain |= id(it) in self._contents.trainers
             if not is_plain or any(isinstance(each, Thread) for each in held.values()):
                 return
-            if holds_job(held) or self._runs_loop(it):  # it may count failures, for one
+            self._contents.companions.note_methods(type(it))
+            has_pool = any(isinstance(each, Executor) for each in held.values())
+            is_helper = id(it) in self._contents.helpers and not has_pool
+            if holds_job(held) or self._runs_loop(it) or (is_trainer(it, held) and not is_helper):
+                while path in self._owners:
+                    path += "'"
                 self._owners |= {path: it} if hasattr(it, "__dict__") else {}
                 self._waiting.append((path, type(it)))
+                return
+            if has_pool:
                 return
         if not self.bulk.takes(path, it):
             self._take(path, it, access)
@@ -161,3 +196,6 @@ class Reach:
 
     def _take(self, path: str, it: Any, access: Access) -> None:
         self._waiting += self._contents.add_reached(path, it, access)
+        for key, value in access.read(it).items() if access.label and access != VARIABLE else ():
+            if has_position(value):
+                self._iterators.append((path + access.label.format(key), key, value))

@@ -91,13 +91,16 @@ class Saver:
             self._parts[name] = {id(it): path for path, it in paths.items()}
         self._loaders = {path: it for path, it in roots.items() if isinstance(it, DataLoader)}
         self._contents.add((f"{at}.generator", it.generator) for at, it in self._loaders.items())
+        self._contents.built.update({id(it): it for it in alive if isinstance(it, nn.Module)})
+        self._contents.graphs.exempt(all_instances(Tensor))
         adopt_kin(self._contents, alive, self._storages)
         self.trained = self._contents.trained
         self.strangers = Strangers(alive, self._is_saved)
         reach, adders = Reach(self._contents), find_adders()
         reach.add(self.strangers.place_modules(), adders)
         self.strangers.accept()
-        self._bulk, flags, self.uses = reach.bulk, Flags(adders), self._contents.uses
+        self._bulk, flags = reach.bulk, Flags(adders, self._contents.paths)
+        self.uses = self._contents.uses
         self._contents.handles.lacking_flags = flags.lacking
         self._bulk.check()
         self.own = [*GLOBALS.values(), Entry(flags.get, flags.load)]

@@ -1,0 +1,11 @@
+# A load cleared the loop's count of failures
+
+A tester, which is a model, found it. The loop added a checking hook after its first failure, and its count went back to 0. It came with [the clearing of flags](hook-under-a-flag.md).
+
+**Cause.** Every variable in the condition was taken for a flag.
+
+**Fix.** One that must be true, or over a bound, for the hook to be added is no flag: clearing it could not bring the hook back.
+
+**Limits.** A count that is compared by `==` is still taken for a flag.
+
+**Test.** `test_a_count_that_lets_a_hook_be_added_is_no_flag`, in `tests/torch_backend/test_reached.py`.

@@ -1,0 +1,11 @@
+# A spare trained on an earlier phase's data set
+
+A tester, which is a model, found it. A trainer had a method as a logging hook. The spare got its `phase` but not its `dataset`, with no error. It came with [the search through hooks' variables](hooks-variables-not-put-back.md).
+
+**Cause.** A load wrote the savable half of an object, and kept the other half as each process had it.
+
+**Fix.** Of a trainer that a hook leads to, only the attributes that the hook names count. If it names one of a pair that the code assigns only together, both are loaded, or neither is.
+
+**Limits.** The pair must be assigned in a method, a hook or the loop itself. Of a pair of plain variables, only the one that a hook names is put back: `test_the_loops_own_variables_stay_in_step_though_a_hook_names_one` is expected to fail.
+
+**Test.** The case `Phases` of `test_survivors_and_spares_agree_with_the_plain_trainer`, in `tests/torch_backend/test_reached.py`.
