@@ -14,3 +14,7 @@ and a stored schedule must stay usable.
 **Test.** `test_an_old_first_group_on_all_hosts_is_not_taken_for_a_plain_job`. `test_nor_is_one_whose_other_groups_have_left_no_plan` shows the rest, and is expected to fail.
 
 **Cost.** A plain job whose launches had made other calls before a submit cannot be rolled back to that submit across the upgrade. It must be submitted again.
+
+**Later.** A tester, which is a model, saw that a plan which is part of a joint flow shows that it had siblings. Such a version is now refused too: `test_a_part_of_a_joint_flow_is_not_taken_for_a_plain_job`.
+It also proposed to refuse every rollback to a version from 0.5.0. That would close the rest, but was not done, since no plain job could then be rolled back after an upgrade.
+The cost above had been hidden by a change of dates in `test_the_calls_of_a_plain_jobs_launches_are_not_taken_for_groups`. Its first case is back, and is expected to fail.

@@ -253,3 +253,29 @@ def test_a_launch_stays_in_the_job_that_it_joined_whatever_is_submitted(tmp_path
         assert root.sync().job == "train"
         service.call("DELETE", "/v1/jobs/train")
         assert root.sync().job == ("eval" if name == "eval" else "default")
+
+
+def test_a_restart_returns_no_launch_to_a_job_that_was_removed(tmp_path):
+    service = ScriptedService(tmp_path)
+    root = service.root("default", service.hosts[:2], PlanKey("all-to-all", SIZE))
+    with service.running():
+        service.submit("train", size=SIZE, hosts=tuple(service.hosts[:2]))
+        assert root.sync().job == "train"
+        service.call("DELETE", "/v1/jobs/train")
+        service.call("GET", "/v1/jobs")
+        service.submit("train", size=SIZE, hosts=tuple(service.hosts[2:4]))
+    with service.running():
+        assert root.sync().job == "default"
+
+
+def test_a_launch_does_not_inherit_the_job_of_an_earlier_one_of_its_name(tmp_path):
+    service = ScriptedService(tmp_path)
+    with service.running():
+        for generation, (name, count) in enumerate({"small": 2, "large": 4}.items()):
+            service.submit(name, size=SIZE, hosts=tuple(service.hosts[:count]))
+            root = service.root("default", service.hosts[:count], PlanKey("all-to-all", SIZE))
+            root._membership = changed(
+                root._membership, group="g", generation=generation, launch=name
+            )
+            assert root.sync().job == name
+            root.leave()

@@ -21,7 +21,10 @@ from timeweave.control.groups import witnesses
 from timeweave.errors import Unavailable
 from timeweave.remote import credentials
 from timeweave.remote.admin import Drain
+from timeweave.remote.connection import Controllers, Refused
+from timeweave.remote.rendezvous import PATH, Answer, Join
 from timeweave.remote.statedir import REVOCATIONS, StateDir
+from timeweave.testbed import launch
 
 RANK = """
 import sys, time, timeweave
@@ -168,6 +171,30 @@ def test_a_grant_from_after_the_restore_waits_for_no_host(tmp_path, short_hearin
         words = ["grant", "bob", "-o", tmp_path / "new", "--dir", lost.service.state.path]
         assert CliRunner().invoke(main, words).exit_code == 0
         assert admits(StateDir(tmp_path / "new"), timeout_s=10)
+
+
+def test_nor_does_one_that_a_launch_on_a_testbed_makes(tmp_path, short_hearing, monkeypatch):
+    monkeypatch.setattr(launch, "ASK_FOR_S", 30)
+    lost = Revoked(tmp_path, [1])
+    with lost.service.running():
+        lost.beat(1)
+        assert admits(launch._grant(lost.service.state, "job", tmp_path / "new", "one"), 10)
+
+
+def test_nor_does_a_spare_unless_it_is_known_as_revoked(tmp_path, short_hearing):
+    def ask(state, rank):
+        group = credentials.group_prefix(state.owner, "g") + "g"
+        join = Join("job", group, "ticket", "r0s1", 1, (rank,), 2, admit=True, spares=1)
+        return Controllers(state).call("POST", PATH, join, into=Answer, timeout_s=1 + 15 * rank)
+
+    lost = Revoked(tmp_path, [1])
+    with lost.service.running():
+        lost.beat(1, 2)
+        assert ask(lost.ann, 2).membership is None
+        with pytest.raises(Refused, match="revoked"):
+            ask(lost.bob, 2)
+        with pytest.raises(Unavailable):
+            ask(lost.ann, 0)
 
 
 def test_grants_wait_for_no_host_that_has_been_drained(tmp_path, short_hearing):

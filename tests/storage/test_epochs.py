@@ -6,10 +6,11 @@ from pathlib import Path
 
 import pytest
 
-from tests.fixtures.test_earlier_releases import claim
+from tests.fixtures.test_earlier_releases import as_rekeyed_by_0_5
 from tests.storage.replicas import eventually
 from tests.storage.test_bad_disks import keep, power_cycle
 from timeweave.control.storage.opening import open_storage
+from timeweave.control.storage.origin import Origin
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.control.storage.store import EPOCH_KEY
 from timeweave.errors import InputError, Unavailable
@@ -105,8 +106,8 @@ def test_a_lone_controller_takes_another_clusters_data_only_if_told_to(tmp_path)
 
 @pytest.mark.parametrize("release", ["0.4.0", "0.5.0-final"])
 def test_nor_does_it_take_one_that_an_earlier_release_wrote_last(tmp_path, release):
-    async def use():
-        async with open_storage(state, 0, data):
+    async def use(adopt=False):
+        async with open_storage(state, 0, data, adopt=adopt):
             pass
 
     old = Path(__file__).parents[1] / "fixtures" / release / "lone/data-0"
@@ -114,8 +115,22 @@ def test_nor_does_it_take_one_that_an_earlier_release_wrote_last(tmp_path, relea
     state = StateDir.create(tmp_path / "state", ["127.0.0.1:7400"])
     with pytest.raises(InputError, match="another cluster"):
         asyncio.run(use())
-    claim(state, data)
-    asyncio.run(use())
+    as_rekeyed_by_0_5(state, data)
+    (state.path / "origin-0").write_text("1")  # of its own data
+    with pytest.raises(InputError, match="another cluster"):
+        asyncio.run(use())
+    asyncio.run(use(adopt=True))
+
+
+def test_only_a_note_of_another_data_folder_shows_that_one_was_replaced(start, tmp_path):
+    data, state = tmp_path / "data", tmp_path / "state"
+    start()
+    old = Origin(shutil.copytree(data, tmp_path / "old"), state, 0)
+    start()
+    (data / "origin").chmod(0o600)
+    assert old.is_replaced() and not Origin(data, state, 0).is_replaced()
+    (state / "origin-0").unlink()
+    assert not old.is_replaced()
 
 
 @pytest.mark.cluster

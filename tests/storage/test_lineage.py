@@ -80,8 +80,22 @@ def test_a_restore_supersedes_what_it_undid_whatever_the_clocks_said(date):
     check_supersedes(founded(restored, date, False), old)
 
 
-def test_of_two_restores_the_one_whose_disks_were_last_used_is_the_later():
-    check_supersedes(founded(MONDAY, 1.0, True), founded(MONDAY, 2.0, True, is_original=False))
+@pytest.mark.parametrize("date", [1.0, 2.0, 3.0])
+def test_of_two_restores_the_one_whose_disks_were_last_used_is_the_later(date):
+    old = replace(founded(MONDAY, 2.0, True, is_original=False), is_replaced=True)
+    check_supersedes(founded(MONDAY, date, True), old)
+
+
+@pytest.mark.parametrize("is_restore", [False, True])
+def test_a_disk_that_was_moved_or_given_a_new_owner_is_not_outranked_for_that(is_restore):
+    new, old = founded(MONDAY, 3.0, is_restore, is_original=False), founded(MONDAY, 2.0, is_restore)
+    with pytest.raises(Unavailable, match="began after"):
+        choice(new, old, old)
+
+
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="nothing shows that the dates are right")
+def test_with_no_notes_most_disks_outvote_one_of_an_earlier_restore():
+    check_supersedes(founded(MONDAY, 3.0, True), founded(MONDAY, 2.0, True))
 
 
 @pytest.mark.parametrize("date", [1.0, 2.0, 3.0])

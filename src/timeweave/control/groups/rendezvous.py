@@ -614,6 +614,8 @@ class Rendezvous:
         self._attendance.note_forming(group)  # before the write, whose answer may be lost
         if await self._write(group, meeting, outcome):
             self._witnesses.note_current(group, is_new)
+            if record and formed.size < record.membership.size:
+                self._witnesses.note_shrunk(meeting.revision or 0)
             if failed:
                 meeting.replacements.note_reform(outcome, joins, time.monotonic(), drained)
             details = {"group": formed.group, "generation": formed.generation}

@@ -44,10 +44,11 @@ class Groups:
         # These outlive their groups, since a late report may follow the last one.
         self._serials = {_reporter(n, g.membership): g.serial for n, g in catalog.groups.items()}
         self._hosts: LRUCache[tuple[str, str], set[str]] = LRUCache(MAX_GROUPS)  # by job and group
-        self._shapes: LRUCache[str, tuple[str, ...]] = LRUCache(MAX_GROUPS)  # as `Group.launch`
+        self._shapes: LRUCache[tuple[str, str], tuple[str, ...]]  # as `Group.launch`
+        self._shapes = LRUCache(MAX_GROUPS)
         self._joined: LRUCache[tuple[str, str], str] = LRUCache(MAX_GROUPS)  # as `Group.joined`
         for group in sorted(catalog.groups.values(), key=lambda group: len(group.launch)):
-            self._shapes[launch_name(group.membership.group)] = group.launch
+            self._shapes[_launch_key(group.membership)] = group.launch
             if group.joined:
                 self._joined[_launch_key(group.membership)] = group.joined
         self._held: dict[str, tuple[float, frozenset[str]]] = {}  # each host's launches, and when
@@ -170,7 +171,7 @@ class Groups:
 
     def shapes_of(self, group: Group) -> tuple[str, ...]:
         """Its launch's, and then its own."""
-        launch = self._shapes.get(launch_name(group.membership.group), group.launch)
+        launch = self._shapes.get(_launch_key(group.membership), group.launch)
         return tuple(dict.fromkeys((*launch, shape_of(*seats_of(group.membership)))))
 
     def job_of(self, group: Group) -> str:
@@ -184,8 +185,12 @@ class Groups:
         if group.membership.job != DEFAULT_JOB:
             return ""
         key = _launch_key(group.membership)
-        if self._joined.get(key) not in self._catalog.jobs:
-            self._joined[key] = self._job_on(self._shapes.get(key[0], group.launch))
+        if (before := self._joined.get(key, "")) not in self._catalog.jobs:
+            job = self._joined[key] = self._job_on(self._shapes.get(key, group.launch))
+            if job != before:  # its groups may not report again
+                table = self._catalog.groups
+                for name in [n for n, it in table.items() if _launch_key(it.membership) == key]:
+                    table[name] = replace(table[name], joined=job)
         return self._joined[key]
 
     def _job_on(self, shapes: Iterable[str]) -> str:
@@ -230,15 +235,15 @@ class Groups:
     def _launch_of(self, report: GroupReport) -> tuple[str, ...]:
         """A launch's subgroups and later generations belong to the job that it joined."""
         membership = report.membership
-        launch = launch_name(membership.group)
-        shapes = before = self._shapes.get(launch, ())
-        if membership.group == launch and membership.job == DEFAULT_JOB:
+        key = _launch_key(membership)
+        shapes = before = self._shapes.get(key, ())
+        if membership.group == key[0] and membership.job == DEFAULT_JOB:
             shapes = tuple(dict.fromkeys((*before[:1], shape_of(*seats_of(membership)))))
         elif report.launch and not shapes:
             shapes = (report.launch[:64],)
         if shapes != before:
-            self._shapes[launch] = shapes
-            kin = (n for n, it in self.live.items() if launch_name(it.membership.group) == launch)
+            self._shapes[key] = shapes
+            kin = (n for n, it in self.live.items() if _launch_key(it.membership) == key)
             self.changed.update(dict.fromkeys(kin))
         return shapes
 

@@ -57,6 +57,7 @@ class _Hearing(msgspec.Struct):
     awaited: set[str] = set()  # unheard hosts that should have something to remember
     forgot: dict[str, int] = {}  # by host: the last hearing at which it remembered nothing
     is_restored: bool = False  # and some host has yet to tell of its revocations
+    marks: dict[str, int] = {}  # by host, a revision that it has shown that it knows
 
     def followed(self, era: Era, launches: Iterable[int], agents: Iterable[str]) -> _Hearing:
         """Another start settles none of its doubts."""
@@ -66,7 +67,7 @@ class _Hearing(msgspec.Struct):
         forgot = self.forgot if since else {}
         is_restored = era.is_restore or self.is_restored
         doubts = inherited, self.number + 1, since, set(agents), forgot, is_restored
-        return _Hearing(era.token, False, set(), *doubts)
+        return _Hearing(era.token, False, set(), *doubts, self.marks)
 
 
 def _key(group: str) -> int:
@@ -91,7 +92,8 @@ class Witnesses:
         self._store, self._write, self._agents, self._host_count = store, write, agents, host_count
         self._archive = Archive(store, tuple, {})
         self._formed: LRUCache[str, int] = LRUCache(KEPT_RECORDS)  # one read serves all hosts
-        self._marks: dict[str, int] = {}  # by host, the revision that it last showed that it knows
+        self._shrunk_at = 0  # no group has shrunk at a later revision
+        self._has_new_marks = False  # that the next leader will need
         self._hearing, self._position = _Hearing(), Position()
         self._began_s = time.monotonic()
         self.epoch = ""  # if one has begun in this term
@@ -105,6 +107,7 @@ class Witnesses:
         lineage, stored = await asyncio.gather(*map(self._store.get, keys))
         self._position = Position.of(lineage.value if lineage else None, 0)
         await self.refresh()
+        self.note_shrunk(self._position.revision)
         if stored:
             self._hearing = msgspec.msgpack.decode(stored.value, type=_Hearing)
         if (eras := self._position.lineage) and self._hearing.era != eras[-1].token:
@@ -117,6 +120,12 @@ class Witnesses:
         revision = await self._store.revision()
         self._position = Position(self._position.lineage, max(revision, self._position.revision))
         self.can_judge()  # so that the store learns when the waiting has ended
+        if self._has_new_marks:
+            self._save()
+
+    def note_shrunk(self, revision: int) -> None:
+        """Marks are stored only until they reach this, since each write makes another revision."""
+        self._shrunk_at = max(self._shrunk_at, revision)
 
     def knows(self, mark: Mark) -> bool:
         """Whether it was given out in this era, and so to an agent that has testified."""
@@ -132,7 +141,10 @@ class Witnesses:
 
     def note_heard(self, host: str, mark: Mark | None) -> bool:
         """Returns whether that is news."""
-        self._marks[host] = mark.revision if mark and self.knows(mark) else 0
+        marks, known = self._hearing.marks, mark.revision if mark and self.knows(mark) else 0
+        if known or not (mark and mark.era and self._position.includes(mark.era, mark.revision)):
+            self._has_new_marks |= marks.get(host, 0) < min(known, self._shrunk_at)
+            marks[host] = known
         if host in self._hearing.heard:
             return False
         if not self._hearing.heard:
@@ -223,16 +235,18 @@ class Witnesses:
         """Rule 5. A step shows that every host has entered the generation."""
         old, members = record.membership, list(filter(record.has_member, joins))
         has_stepped = any(join.progress.committed > old.committed_step for join in members)
-        if has_stepped or not self._position.token:
+        if has_stepped or old.generation == record.first_generation or not self._position.token:
             return None
         came, present = {join.host for join in members}, ranks_of(old.members)
-        unaware = [
-            m for m in old.members if m.host not in came and self._marks.get(m.host, 0) < revision
-        ]
+        marks = self._hearing.marks
+        unaware = [m for m in old.members if m.host not in came and marks.get(m.host, 0) < revision]
         entering = ranks_of(join for join in joins if record.may_admit(join))
         aware = len((present - ranks_of(unaware)) | entering)
         former = present.union(r for r, its in record.unheard.items() if old.generation - 1 in its)
-        if not unaware or aware >= QUORUM * len(former):
+        if not unaware or former == present or aware >= QUORUM * len(former):
+            return None
+        most_former_hosts = len(old.members) + len(former - present)
+        if len(old.members) - len(unaware) >= QUORUM * most_former_hosts:
             return None
         if all(0 < join.min_size <= aware for join in members):
             return None
@@ -291,4 +305,5 @@ class Witnesses:
         return False
 
     def _save(self) -> None:
+        self._has_new_marks = False
         self._write(HEARING_KEY, msgspec.msgpack.encode(self._hearing))

@@ -75,6 +75,7 @@ def _note_history(catalog: Catalog, name: str, old: OldJob, plans: list[Plan]) -
     for plan in (it for it in given if it.demand not in later_groups):
         is_part = bool(others) and any(set(plan.demand.hosts) < place for place in places)
         has_siblings = any(_may_be_beside(plan, it, it.demand in demands) for it in own)
+        has_siblings |= plan.facts.joint
         partial = bool(old.company) or (old.knew_groups and (is_part or has_strays or has_siblings))
         if partial or plan.version in had:
             catalog.answers.note(name, Answer((plan.key,), partial=partial))

@@ -28,6 +28,13 @@ def follow_cables(catalog: Catalog, recabling: Recabling, old_file: str, new_fil
             return replace(plan, named_on=old_file)
         return plan if demand is plan.demand else replace(plan, demand=demand)
 
+    def followed_extent(extent: Demand | None) -> Demand | None:
+        try:
+            return extent and followed(extent)
+        except InDoubt:
+            return extent
+
+    in_doubt = {key for key, plan in catalog.plans.items() if plan.named_on}
     renamed = {
         key: now for key, plan in catalog.plans.items() if (now := followed_plan(plan)) is not plan
     }
@@ -43,10 +50,13 @@ def follow_cables(catalog: Catalog, recabling: Recabling, old_file: str, new_fil
         return replace(pin, plan=key_now(pin.plan), fit=fit)
 
     def followed_answer(answer: Answer) -> Answer:
+        if in_doubt.isdisjoint(answer.plans):  # or else it keeps the names that they keep
+            answer = replace(answer, extent=followed_extent(answer.extent))
         return replace(answer, plans=tuple(map(key_now, answer.plans)))
 
     for row, company in catalog.requests.items():
-        catalog.requests[row] = replace(company, demands=tuple(map(followed, company.demands)))
+        demands, extent = tuple(map(followed, company.demands)), followed_extent(company.extent)
+        catalog.requests[row] = replace(company, demands=demands, extent=extent)
     for row, answer in catalog.answers.items():
         catalog.answers[row] = followed_answer(answer)
     for name, job in catalog.jobs.items():

@@ -79,6 +79,7 @@ class Copy(msgspec.Struct, frozen=True):
     is_original: bool = False  # see `origin`
     founded_at: float = 0.0  # the Unix time at which its era began, if it knows
     now: float = 0.0  # on its controller's clock
+    is_replaced: bool = False  # see `origin`
 
     @property
     def view(self) -> Position:
@@ -178,16 +179,18 @@ def _check_not_superseded(chosen: Copy, copies: Mapping[int, Copy]) -> None:
 def _may_be_later(copy: Copy, other: Copy) -> bool:
     """A history forks by a restore, so a branch that has had none since is the one that was undone.
 
-    If both or neither have, it is the one whose disks have been replaced. Failing that, either of
-    two restores may be the later. Other forks go by their dates.
+    If both or neither have, it is the one whose disks are noted as replaced. Failing that, either
+    of two restores may be the later. Other forks go by their dates.
     """
     its, others = set(copy.position.lineage), set(other.position.lineage)
     restored = [any(era.is_restore for era in eras) for eras in (its - others, others - its)]
-    if all(restored):
-        return copy.is_original >= other.is_original
-    if its & others and any(restored):
+    if its & others and restored[0] != restored[1]:
         return restored[0]
-    return (copy.is_original, copy.founded_at) > (other.is_original, other.founded_at)
+    if copy.is_replaced and other.is_original:
+        return False
+    return (
+        all(restored) or copy.is_original > other.is_original or copy.founded_at > other.founded_at
+    )
 
 
 def founding_date(founded: bytes | None, position: Position) -> float:

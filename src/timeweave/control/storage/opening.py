@@ -43,10 +43,11 @@ async def open_storage(
         stack.enter_context(exclusive(data))
         local = SqliteStore(data / "store.sqlite", has_peers=count > 1)
         stack.callback(local.close)
-        if count == 1 and not adopt:
+        origin = Origin(data, state.path, index)
+        # The `rekey` of release 0.5 listed no former secrets, but left its note of the data folder.
+        if count == 1 and not (adopt or origin.was_last_used()):
             _check_is_own(local, state, data)
         disk = LocalDisk(data / FILES_FOLDER, local.watchdog)
-        origin = Origin(data, state.path, index)
         origin.check_store(local.describe().position)
         local.high_waters.append(origin.high_water)
         store: Store = local
@@ -66,7 +67,8 @@ def _check_is_own(store: SqliteStore, state: StateDir, data: Path) -> None:
     if eras and eras[-1].cluster not in state.identities():
         raise InputError(
             f"{data} holds the data of another cluster than that of {state.path}: correct --data "
-            "or --dir, or pass --adopt once to take that data over"
+            "or --dir, or pass --adopt once to take that data over, as after a `rekey` by "
+            "release 0.5 or earlier"
         )
 
 

@@ -37,11 +37,24 @@ class Origin:
         """`position` is the store's, which may have been replaced alone."""
         try:
             stamp, eras = self._stamp(), [era.token.encode() for era in position.lineage]
-            is_noted = self._note.exists() and os.access(self._note.parent, os.W_OK)
-            witnesses = (self._seen, self._note) if is_noted else (self._seen,)
+            witnesses = (self._seen, self._note) if self._has_note() else (self._seen,)
             return self._mark.read_bytes() in eras and all(
                 each.read_bytes() == stamp for each in witnesses
             )
+        except OSError:
+            return False
+
+    def was_last_used(self) -> bool:
+        """Whether the cluster's folder notes this data folder, or one of which it is a copy."""
+        try:
+            return self._note.read_bytes() == self._seen.read_bytes()
+        except OSError:
+            return False
+
+    def is_replaced(self) -> bool:
+        """Whether the cluster's folder notes that another has been used since."""
+        try:
+            return self._has_note() and self._note.read_bytes() != self._seen.read_bytes()
         except OSError:
             return False
 
@@ -51,6 +64,9 @@ class Origin:
             write_durably(self._mark, position.token.encode())
             for witness in self._seen, self._note:
                 write_durably(witness, self._stamp())
+
+    def _has_note(self) -> bool:
+        return self._note.exists() and os.access(self._note.parent, os.W_OK)
 
     def _stamp(self) -> bytes:
         return b"%d" % self._mark.stat().st_ctime_ns

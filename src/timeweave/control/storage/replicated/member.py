@@ -164,11 +164,12 @@ class Member:
 
     async def describe(self, _: None) -> Copy:
         revoked = await asyncio.to_thread(self._state.revocations)
-        copy, is_original = self._mirror.describe(), self._proven
+        copy, is_original, is_replaced = self._mirror.describe(), self._proven, False
         if not (is_original or self._mirror.watchdog.stalled):
             is_original = await asyncio.to_thread(self._origin.is_original, copy.position)
+            is_replaced = await asyncio.to_thread(self._origin.is_replaced)
         return msgspec.structs.replace(
-            copy, revoked=revoked, is_original=is_original, now=time.time()
+            copy, revoked=revoked, is_original=is_original, is_replaced=is_replaced, now=time.time()
         )
 
     async def promise(self, order: Order) -> bool:

@@ -1,0 +1,11 @@
+# After a restore, a dead host kept out another job's spare
+
+Found by a tester, which is a model. The job used a grant, and its next loss ended it.
+
+**Cause.** Grants [wait for every host](silent-host-knows-revocation.md), and only ranks that had been in a generation were exempt.
+
+**Fix.** Spares are exempt too, since they can start no launch. `timeweave launch`, which the tester named as a lead, now asks for the controllers' era as `grant` does, so its new grant does not wait.
+
+**Test.** `test_nor_does_a_spare_unless_it_is_known_as_revoked` and `test_nor_does_one_that_a_launch_on_a_testbed_makes`.
+
+**Cost.** While only silent hosts know of a revocation, a spare with that grant can join a running launch of the same owner. Replacements still wait, since they can go on with no running rank. `timeweave launch` starts 1 s later if no controller answers.
