@@ -57,3 +57,13 @@ S is `silence_s`. Several arguments use one fact: until a host is heard again, a
 | L42 | ab53778a | A long step's two pauses last at most 27 s together | Open | Two of 14.5 s pass if they are 4 s apart: `test_a_long_step_outlasts_two_pauses_of_29_s_in_all`. Closer ones failed in 5 of 6 cases, once 31 s after the first began: `test_a_long_step_outlasts_them_if_they_are_close_together` |
 | L43 | d5a17b1e | A slowed step lasts at most 10 times its plan | Restored | `pause_in_a_slowed_step` in `tests/simulation/healing.py` draws up to 50 s |
 | L44 | 2b0b7cce | The blame beside a cut spine was expected to fail | Restored | `test_no_healthy_link_is_named_beside_the_cut_one` passes on its own seed. [Other times of the cut](bugs/healthy-links-rated-slow.md#beside-a-cut) were not run again |
+
+## A tester's verdict
+
+Another model, which wrote none of this, checked the arguments. It accepted L2 (for a late loss only), L19, L20, L23, L25, L27, L29, L34, L38, L39 and L41. These are therefore still open:
+
+- L6: the example needs 45 s, but the rule allows 900 s.
+- L12: the manual already allows that false alarm, so it excuses no longer wait.
+- L16: a later call that only overwrites the buffer need not fail.
+- L31: admitting ranks only under `run` is a choice.
+- [The held heartbeat's last case](bugs/held-heartbeat.md): the frozen rank's agent lives, and could tell the relays.
