@@ -23,7 +23,7 @@ S is `silence_s`. Several arguments use one fact: until a host is heard again, a
 | L8 | a9b4ba4b | After several faults, ranks give up in 29.5 s, not 27.5 | No loss | As for L7. The later time lets longer pauses pass |
 | L9 | a9b4ba4b | `fell silent; too slow` comes 22 to 33 s into the step | No loss | It comes at most 7 s after the host fell silent. From the slowing, it is L2 |
 | L10 | 68381764 | While a rank is late, pauses may last only 24 s, and those under 4 s apart count as one | Partly restored, else open | Pauses that are 2 s apart pass again: `test_two_pauses_while_a_rank_is_late_cost_only_time`. Overlapping ones of 26.9 s failed in 2 of 44 simulated cases: `test_pauses_may_last_27_s_while_a_rank_is_late` |
-| L11 | c7f6e635 | S grows by 9 s while an agent restarts | Restored, unless the leader changes too | [The wait of 22 s](bugs/power-loss-in-a-restart.md) is fixed, and so is [the count that started again](bugs/silence-before-a-restart.md). S grows by no more than the 4.75 s that the first form allowed in all. Open: `test_the_limit_holds_though_the_leader_changes_too` |
+| L11 | c7f6e635 | S grows by 9 s while an agent restarts | Open | [The wait of 22 s](bugs/power-loss-in-a-restart.md) is fixed. But the count of a silence still starts again with the resumption, so it can take 2 S + 3 s, which passes even the eased figure if S is over 6 s: `test_a_restart_does_not_start_a_short_limit_on_silence_again` |
 | L12 | 720a400b | In a group of over 64 hosts, an agent that is held up allows its root 3 s more. S needs 1 s for every 256 hosts | Impossible; open with no test | The 3 s apply only while the listener is itself short of processor time. A healthy root that does not run for longer than S looks frozen, so keeping S fails healthy work on busy hosts. `tests/simulation/test_overload.py` has both cases, and an idle listener keeps S. The second limit is this design's: a tree of heartbeats would lift it. A test needs hundreds of real agents |
 | L13 | ead9c069 | A dead process is noticed at once only if it had made the group | Restored, but for one call | `test_a_death_before_a_first_message_or_subgroup_is_not_taken_for_a_silence`. Open: `test_a_receive_from_any_rank_hears_of_a_death_within_seconds` |
 | L14 | 63e7442c | In a small job, each group's sums may fill a relay's buffer | Partly restored, else open | Every job divides its buffers: `test_groups_that_are_solved_alone_divide_every_buffer_that_they_use`. Open until its replans end: `test_a_new_group_that_is_solved_alone_takes_only_what_the_others_have_left` |

@@ -14,3 +14,6 @@ That says nothing about the host's ranks, so the wait for the last copy of a par
 **What still waits 20 s.** A subgroup's own first reform, since the controllers do not know its agents, and a group whose first four hosts are all lost.
 
 **Tests.** `test_a_crash_during_an_election_is_not_taken_for_a_pause`, `test_a_paused_rank_is_awaited_though_the_new_leader_has_not_heard_its_agent` and `test_it_tells_a_crash_from_a_stop_and_a_pause`.
+
+**Undone, so this is open.** A tester, also a model, showed that cost in 4 of 5 real runs: with one rail dead, both copies take the same way. Leaving out a rank that has only paused is worse than waiting 20 s.
+A further try should send the word by every port, and believe a crash only if all four hosts report it. The first test is expected to fail again, and the last is gone.

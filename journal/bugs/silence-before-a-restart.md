@@ -13,3 +13,6 @@ A model found it while it checked the eased limits. With `silence_s=8`, a rank f
 **Left open.** If the leader changes too, the new one has never heard the silent host, and waits 22 s as for a restart: `test_the_limit_holds_though_the_leader_changes_too`.
 
 **Tests.** `test_a_restart_does_not_start_a_short_limit_on_silence_again`, `test_a_silence_from_before_the_restart_counts` and `test_a_short_pause_from_before_the_restart_costs_only_time`.
+
+**Undone, so this is open.** A tester, also a model, showed that cost on real processes: a host that had been stepping was called silent for 10 s, after 4 s. A further try should date a silence by what the group's root saw.
+The first test is expected to fail again, and the others went with the fix.

@@ -5,11 +5,8 @@ from random import Random
 import pytest
 
 from benchmarks import clusters
-from tests.client.simulation.agreement import KNOCKING_S
 from tests.simulation.hashing import SteeredHost
 from tests.simulation.network import Network
-from tests.simulation.test_ports_and_relays import on_two_rails
-from tests.simulation.test_promises import finish
 from timeweave.protocol.liveness.contact import SEARCH_S
 
 TOPOLOGY = clusters.hashed(clusters.leaf_spine(racks=2, servers=3, spines=2)).slowed(2000)
@@ -45,18 +42,3 @@ def unreached(host_type, seed):
 @pytest.mark.parametrize("host_type", [HashedPorts, IgnoredPorts])
 def test_every_survivor_reaches_the_anchor(host_type):
     assert sum(unreached(host_type, seed) for seed in range(100)) == 0
-
-
-@pytest.mark.parametrize("fault", ["crash", "stop", "freeze", "none"])
-def test_it_tells_a_crash_from_a_stop_and_a_pause(fault):
-    job = on_two_rails()
-    assert not any(finish(job))
-    asker, victim = job.network.hosts[1:3]
-    if fault == "stop":
-        victim.node.leave()
-    if fault != "none":
-        victim.pause() if fault == "freeze" else victim.kill()
-    job.network.run(job.network.now + 3)
-    test = asker.node.test_contact((victim.name, victim.incarnation), ())
-    job.network.run(job.network.now + (KNOCKING_S if fault == "crash" else 20))
-    assert test.has_crashed == (fault == "crash")

@@ -228,8 +228,7 @@ class Reporter:
             ]
             soundings, self._exits = self._soundings, []
             news = soundings.incarnation, soundings.look(), list(self._finished)
-            report = Presence(self._host, seats, exits, *news, soundings.crashed())
-            self._has_farewell = False
+            report, self._has_farewell = Presence(self._host, seats, exits, *news), False
             self._sending = asyncio.create_task(self._send(report))
         elif not seats:
             self._soundings.follow([])

@@ -59,10 +59,6 @@ class Sounding:
             test.close()
 
     @property
-    def has_crashed(self) -> bool:
-        return bool(self._test and self._test.has_crashed)
-
-    @property
     def _reached(self) -> bool | None:
         return self._is_here or (self._test.reached if self._test else None)
 
@@ -99,6 +95,3 @@ class Soundings:
 
     def look(self) -> list[Contact]:
         return [each.look() for each in self._running.values()]
-
-    def crashed(self) -> list[int]:
-        return [it.incarnation for it, each in self._running.items() if each.has_crashed]

@@ -12,7 +12,6 @@ from timeweave.cached import cached_property
 QUORUM = 0.5  # the share of a group that may go on without the rest
 SILENCE_S = 20.0  # after which a host or a rank is lost, at the latest; a pause of 15 s must pass
 LEAST_SILENCE_S = 0.25  # a healthy process can take nearly as long to prove that it is alive
-CONFIDANTS = 4  # a group's first hosts, whom its other agents tell that they stop in order
 LEAST_PRIORITY, MOST_PRIORITY = -100, 100  # of a group, among those of its job
 
 Silence = Annotated[float, msgspec.Meta(ge=LEAST_SILENCE_S, le=SILENCE_S)]

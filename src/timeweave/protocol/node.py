@@ -14,7 +14,7 @@ from cachetools import FIFOCache, TTLCache
 
 from timeweave.errors import InputError
 from timeweave.model.cause import Cause
-from timeweave.model.membership import CONFIDANTS, Departure, Membership
+from timeweave.model.membership import Departure, Membership
 from timeweave.protocol import datagrams
 from timeweave.protocol.advice import Message as SteerMessage
 from timeweave.protocol.agree import limits
@@ -37,7 +37,7 @@ from timeweave.protocol.datagrams import Assembly, Piece
 from timeweave.protocol.fabric import Fabric, Way
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.contact import ContactTest
-from timeweave.protocol.liveness.messages import Agent, Gone, Leaving, PeerMessage, Stopping
+from timeweave.protocol.liveness.messages import Agent, Gone, Leaving, PeerMessage
 from timeweave.protocol.liveness.peers import Peers
 from timeweave.protocol.liveness.processes import Processes, launch_of
 from timeweave.protocol.liveness.refusals import Refusals
@@ -75,7 +75,6 @@ class Node:
         self._unmade = Unmade(world.now)
         self.alarms = Alarms(site, self.groups)
         self._relayed: TTLCache[Way, None] = TTLCache(RELAYED_WAYS, timing.WARN_S, world.now)
-        self._confidants: set[str] = set()  # of every group that it has been in
         self._refusals = Refusals(site, clock, self._host_stopped)
 
     # Clients
@@ -120,7 +119,6 @@ class Node:
             direct = partial(self._direct_for, roster)
             group = Group(self.services, roster, self._answer_summons, self._on_closed, direct)
             self.groups[roster.id] = group
-            self._confidants.update(roster.hosts[:CONFIDANTS])
             group.start()
             for status, arrived_s in self._early.pop(roster.id, {}).values():
                 group.on_message(status, arrived_s)
@@ -170,8 +168,6 @@ class Node:
     def leave(self) -> None:
         """The last thing before an orderly restart. Other hosts' groups may need this relay."""
         self.site.post_all(2 * list(self._relayed), Leaving())
-        ways = self.services.peers.ways_to(sorted(self._confidants))
-        self.site.post_all(2 * ways, Stopping(self.site.incarnation))
 
     @property
     def retired(self) -> bool:
@@ -257,7 +253,6 @@ class Node:
         self._let_go_of(group)
 
     def _on_gone(self, gone: Gone) -> None:
-        self.services.peers.on_gone(gone)
         for group in list(self.groups.values()):
             group.host_gone(gone.host, gone.incarnation, gone.echo_s)
 

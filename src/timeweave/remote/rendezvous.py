@@ -249,7 +249,6 @@ class Presence(msgspec.Struct, frozen=True):
     incarnation: int | None = None  # None from releases that take only `abandoned` for an answer
     contacts: list[Contact] = []
     finished: list[tuple[str, int]] = []  # the ranks that will make no more routes of each family
-    crashed: list[int] = []  # the anchors that have, by incarnation
 
 
 class Holding(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -287,7 +286,7 @@ class Abandoned(NamedTuple):
 
 class PresenceAnswer(msgspec.Struct, frozen=True):
     abandoned: list[Abandoned] = []
-    anchors: list[Anchor] = []  # to keep trying, for resumptions and reforms that wait
+    anchors: list[Anchor] = []  # to keep trying, for resumptions that wait
     unsaved: list[tuple[str, int]] = []  # of those `finished`: say them again
 
 

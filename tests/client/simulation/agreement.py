@@ -23,7 +23,6 @@ from timeweave.protocol.liveness.processes import launch_of
 from timeweave.remote.rendezvous import family_of
 
 TICK_S = 0.25
-KNOCKING_S = 2.0  # tests/simulation/test_contact.py holds the real one to this
 
 
 class ContactTest:
@@ -36,12 +35,6 @@ class ContactTest:
         if all(not agent.stopped and agent.cut_s == inf for agent in self._agents):
             self._reached = True
         return self._reached or (False if self._now() > self._since_s + SEARCH_S else None)
-
-    @property
-    def has_crashed(self) -> bool:
-        own, other = self._agents
-        is_refused = other.dead and own.cut_s == other.cut_s == inf
-        return is_refused and not other.node.retiring and self._now() > self._since_s + KNOCKING_S
 
     def close(self) -> None:
         pass

@@ -10,6 +10,7 @@ from tests.promises.liveness import ROOT_SILENCE_SHARE, SILENCE_STRETCH_S
 from tests.simulation.job import require
 
 
+@still_open("the controllers time a silence from the start of the resumption")
 def test_a_restart_does_not_start_a_short_limit_on_silence_again():
     def work(group):
         group.barrier()

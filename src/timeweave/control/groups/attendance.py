@@ -8,7 +8,6 @@ from __future__ import annotations
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
-from itertools import islice
 from math import inf
 
 from cachetools import LRUCache, TTLCache
@@ -19,14 +18,12 @@ from timeweave.control.groups.deaths import Deaths
 from timeweave.control.groups.generations import Absent, Record
 from timeweave.control.groups.presence import HOLDING_LIFE_S, MAX_GROUPS, Sightings
 from timeweave.model.custody import Number
-from timeweave.model.membership import CONFIDANTS, SILENCE_S, Member
-from timeweave.remote.rendezvous import PAUSE_S, POLL_S, RESTING, Anchor, Join, Seated, launch_name
+from timeweave.model.membership import SILENCE_S, Member
+from timeweave.remote.rendezvous import PAUSE_S, POLL_S, RESTING, Join, Seated, launch_name
 
 SIGN_LIFE_S = 2 * POLL_S
 UNTOLD_S = 7.5  # for ranks whose call is held up, until their agents have been told of the reform
 ATTACHING_S = 1.0  # from a generation's forming until its agents know of it
-MOST_KNOCKS = 4  # hosts of one group that an agent tries at once
-KNOCKS_LIFE_S = 0.9  # of a list of those: just under the time between an agent's reports
 
 
 def is_rootless(record: Record, failed: Iterable[Join]) -> bool:
@@ -50,38 +47,6 @@ class Attendance:
         self._held_up_s: TTLCache[tuple[str, int, tuple[int, ...]], float]
         self._held_up_s = TTLCache(MAX_GROUPS, UNTOLD_S, time.monotonic)
         self._restarted: LRUCache[tuple[str, int], dict[str, set[int]]] = LRUCache(MAX_GROUPS)
-        self._crashed: LRUCache[int, None] = LRUCache(MAX_GROUPS)  # agents, by other agents' word
-        self._to_try: TTLCache[tuple[str, int], list[Anchor]]  # one look serves many reports
-        self._to_try = TTLCache(MAX_GROUPS, KNOCKS_LIFE_S, time.monotonic)
-
-    def to_try(self, record: Record, agent: int) -> list[Anchor]:
-        """The members' agents that this leader has never heard, which may have crashed unseen.
-
-        Only their confidants can tell that from a restart of which the last leader had heard.
-        """
-        members = record.membership.members
-        confidants = [each.incarnation for each in members[:CONFIDANTS]]
-        if agent not in confidants or time.monotonic() > self._term_s + 2 * PAUSE_S:
-            return []
-        unheard = (
-            Anchor(each.host, each.incarnation)
-            for each in members
-            if each.host and self._sightings.heard_s(each.host) == -inf
-            if not self._has_ended(each)
-        )
-        key = record.membership.group, record.membership.generation
-        if (anchors := self._to_try.get(key)) is None:
-            anchors = self._to_try[key] = list(islice(unheard, CONFIDANTS * MOST_KNOCKS))
-        start = confidants.index(agent) * MOST_KNOCKS % max(len(anchors), 1)  # each has its share
-        return (anchors[start:] + anchors[:start])[:MOST_KNOCKS]
-
-    def note_crashed(self, agents: Iterable[int]) -> None:
-        """That says nothing of their ranks, which may have told the last leader that they live."""
-        self._crashed.update(dict.fromkeys(agents))
-
-    def _has_ended(self, member: Member) -> bool:
-        agent = member.incarnation
-        return agent in self._crashed or self._deaths.has_ended(agent, for_s=0)
 
     def note_forming(self, group: str) -> None:
         self._formed_s[group] = time.monotonic()
@@ -175,7 +140,7 @@ class Attendance:
             is_heard = time.monotonic() < self._sightings.heard_s(member.host) + 2 * old.silence_s
             if is_calm or is_heard:
                 alive.update(set(self._holders(record, member, pause_s * is_calm)) - troubled)
-            if is_calm and not self._has_ended(member):
+            if is_calm and not self._deaths.has_ended(member.incarnation, for_s=0):
                 is_unheard = may_be_unheard and self._sightings.heard_s(member.host) < since_s
                 is_unheard |= self._deaths.is_newly_replaced(member.host, member.incarnation)
                 if is_unheard or (is_planned and quiet_s < PAUSE_S):

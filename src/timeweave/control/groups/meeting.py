@@ -78,7 +78,6 @@ class Meeting:
     blaming: Join | None = None  # one of its members that cannot reach a host
     first_new: dict[str, str] = field(default_factory=dict)  # a ticket, by the launch id shown
     last_resuming: dict[int, str] = field(default_factory=dict)  # a ticket, by generation
-    vouched_s: dict[str, float] = field(default_factory=dict)  # by a host that a resumption lacks
     muster: Muster = field(default_factory=Muster)
     vigil: Vigil = field(default_factory=Vigil)
     replacements: Replacements = field(default_factory=Replacements)
@@ -104,7 +103,6 @@ class Meeting:
             members = record.membership.members if record else ()
             self.muster = Muster({member.incarnation for member in members})
             self.vigil, self.outlook, self.unused = Vigil(), CLEAR, (-inf, {})
-            self.vouched_s = {}
             if record:  # one that was replaced must ask again, which a dead process cannot
                 self._forget_rivals(record)
             self.changed.notify()

@@ -6,7 +6,7 @@ Every agent repeats its word every few seconds, so a repeat costs no work for ea
 from __future__ import annotations
 
 import time
-from collections.abc import Collection, Iterable, Sequence, Set
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 from math import inf
 
@@ -45,12 +45,9 @@ class Sightings:
         self._host_s: dict[str, float] = {}
         self._places: dict[str, _Places] = {}  # by host
         self._swept_s = time.monotonic()
-        self._listening_s = self._listed_s = -inf  # between these, heartbeats came with no gap
 
     def note_holdings(self, host: str, holdings: Sequence[Holding]) -> None:
-        if (now_s := time.monotonic()) > self._listed_s + HOLDING_LIFE_S:
-            self._listening_s = now_s
-        self._places[host], self._listed_s = _Places(now_s, holdings), now_s
+        self._places[host] = _Places(time.monotonic(), holdings)
 
     def holdings(
         self, host: str, group: str, since_s: float = -inf, life_s: float = HOLDING_LIFE_S
@@ -73,19 +70,6 @@ class Sightings:
     def heard_s(self, host: str) -> float:
         """When its agent last listed its places."""
         return self._places.get(host, _UNHEARD).at_s
-
-    def vouched_s(self, host: str, group: str, ranks: Set[int], known_s: float) -> float:
-        """When its agent's heartbeats last had all of them alive.
-
-        It stops listing a rank that stays frozen, and then the earlier answer, `known_s`, stands.
-        """
-        lists = (self.holdings(host, name, life_s=inf) for name in {group, launch_name(group)})
-        places = (each for listed in lists for each in listed or ())
-        silences = [each.silent_s for each in places if not ranks.isdisjoint(each.ranks)]
-        if any(silences):
-            return self.heard_s(host) - max(silences) - 1  # they are rounded down
-        heard_s = self.heard_s(host) if silences else min(self.heard_s(host), known_s)
-        return max(heard_s, self._listening_s)
 
     def seen_in(self, group: str) -> Collection[int]:
         return self._in_group.get(group, {}).keys()

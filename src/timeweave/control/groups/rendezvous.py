@@ -76,7 +76,6 @@ from timeweave.remote.rendezvous import (
     name_ranks,
     route_family,
 )
-from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 MAX_MEETINGS = 8192
 TRIED_HOSTS = 3  # of a group, to any of which an outsider needs a path
@@ -91,7 +90,6 @@ BRISK_S = 10.0  # a resumption that takes longer is waiting for ranks that are l
 ROOTS_TURN_S = 1.5  # in which a root that is well tells its hosts of a generation's end
 UNHEARD_S = 5.0  # over two reports of a rank that is alive
 REPORTING_S = 3.0  # in which an agent says again that a rank is alive
-BEATING_S = HEARTBEAT_EVERY_S + 1.0  # in which its next heartbeat comes
 READ_EVERY_S = 0.25  # during a reform
 STALL_S = 1.0  # a tick that takes this long was deaf
 CONFIRM_AFTER_S = 0.25  # so that one look at a restored launch serves many heartbeats
@@ -236,11 +234,7 @@ class Rendezvous:
         now = time.monotonic()
         anchors = [each.hear(presence, now) for each in self._vigils_on(presence.host)]
         ended = sorted({seat.group for seat in disturbed if seat.ended})
-        self._attendance.note_crashed(presence.crashed)
-        for each in filter(None, map(self._meetings.get, ended)):
-            anchors.append(each.muster.hear(presence))
-            if each.record and each.broken:
-                anchors += self._attendance.to_try(each.record, presence.incarnation)
+        anchors += (each.muster.hear(presence) for each in map(self._meetings.get, ended) if each)
         return PresenceAnswer(abandoned, merged(filter(None, anchors)), unsaved)
 
     def _vigils_on(self, host: str) -> list[Vigil]:
@@ -658,19 +652,15 @@ class Rendezvous:
         if not missing or old.silence_s >= SILENCE_S or not meeting.arrivals:
             return None
         limit_s, first = old.silence_s + REPORTING_S, next(iter(meeting.arrivals.values()))
-        now_s, vouched = time.monotonic(), meeting.vouched_s
-        waited_s = now_s - max(meeting.listening_s, first.first_s)
+        if time.monotonic() < max(meeting.listening_s, first.first_s) + limit_s:
+            return None
         for member in old.members:
-            host = member.host
-            if host in meeting.waiting.hosts and self.deaths.has_agent(host, member.incarnation):
-                ranks, known_s = missing.intersection(member.ranks), vouched.get(host, inf)
-                vouched[host] = self._sightings.vouched_s(host, group, ranks, known_s)
-                silent_s = self._sightings.silent_s(group, ranks, meeting.is_new)
-                # Reports begin with the resumption. Heartbeats also date a silence from before it.
-                missed_s = now_s - vouched[host] - BEATING_S
-                is_missed = waited_s > BEATING_S and old.silence_s < missed_s < silent_s
-                if is_missed or min(waited_s, silent_s) > limit_s:
-                    who = f"{name_ranks(ranks)} on host {host}"
+            if member.host in meeting.waiting.hosts and self.deaths.has_agent(
+                member.host, member.incarnation
+            ):
+                ranks = missing.intersection(member.ranks)
+                if self._sightings.silent_s(group, ranks, meeting.is_new) > limit_s:
+                    who = f"{name_ranks(ranks)} on host {member.host}"
                     reason = f"{who} gave no sign of life for {old.silence_s:g} s"
                     return reason, _blame("silent", ranks, meeting)
         return None

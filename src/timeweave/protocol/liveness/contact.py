@@ -64,12 +64,6 @@ class ContactTest:
             False if clock.now() > self._since_s + search_s + ROUND_TRIPS * round_trip_s else None
         )
 
-    @property
-    def has_crashed(self) -> bool:
-        """Its host refuses connections, and it never said that it would stop."""
-        peer = self._peer
-        return peer.refused_s > peer.answered_s and peer.agent[1] not in self._peers.stopped
-
     def close(self) -> None:
         self._next_full.close()
         self._peers.unwatch(self._peer, self._watcher)

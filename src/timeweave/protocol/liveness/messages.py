@@ -66,12 +66,6 @@ class Leaving(Datagram, tag=32):
     """From a relay, along the ways that it has lately served: its agent restarts in good order."""
 
 
-class Stopping(Datagram, tag=36):
-    """To an agent's confidants: its host is about to refuse connections, and has not crashed."""
-
-    incarnation: int
-
-
 class Dial(Datagram, tag=34):
     """To the last relay of a way: send the scout back if the host at the way's end accepts."""
 
@@ -94,4 +88,4 @@ class Circuit(Datagram, tag=37):
     ports: tuple[int, int]  # by which it leaves and returns
 
 
-PeerMessage = Ping | Pong | Knock | Leaving | Stopping | Dial | FullPacket | Circuit
+PeerMessage = Ping | Pong | Knock | Leaving | Dial | FullPacket | Circuit

@@ -13,8 +13,6 @@ from functools import partial
 from math import inf
 from statistics import median_low
 
-from cachetools import FIFOCache
-
 from timeweave.model.membership import SILENCE_S
 from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness import timing
@@ -32,7 +30,6 @@ from timeweave.protocol.liveness.messages import (
     Ping,
     Pong,
     Reply,
-    Stopping,
 )
 from timeweave.protocol.liveness.processes import Processes, Rank
 from timeweave.protocol.liveness.search import WaySearch, avoiding
@@ -42,8 +39,6 @@ from timeweave.protocol.liveness.trouble import Trouble, shift
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Path
 from timeweave.pump.tables import LANE_BYTES
-
-REMEMBERED_STOPS = 4096
 
 
 def _nothing() -> None:
@@ -92,7 +87,6 @@ class Peer:
         self._made_s = self.heard_s
         self._relay_left_s = -inf  # one that its way may need, to restart
         self.answered_s = -inf  # when the latest ping that it answered was sent
-        self.refused_s = -inf  # when its host was last found to have no agent
         self._echo_s = self._pinged_s = self._searched_s = -inf
         # With its queues, so that questions do not add to them faster than they drain.
         self.round_trip_s = 0.0
@@ -367,7 +361,6 @@ class Peers:
         self.site, self.clock, self.me = site, clock, (site.host, site.incarnation)
         self.knocks = Knocks(site, clock)
         self.unanswering: set[Peer] = set()
-        self.stopped: FIFOCache[int, None] = FIFOCache(REMEMBERED_STOPS)  # agents, in good order
         self.on_circuit: Callable[[Circuit], None] = lambda _: None
         self._peers: dict[Agent, Peer] = {}
         self._ways: dict[str, Way | None] = {}
@@ -455,19 +448,12 @@ class Peers:
                 self.site.world.accepts(lane, partial(self.site.post, way_back, scout))
             case FullPacket():
                 self.deaf_s = -inf
-            case Stopping(incarnation):
-                self.stopped[incarnation] = None
             case Circuit():
                 self.on_circuit(message)
             case Leaving():
                 self._relay_left_s = arrived_s
                 for each in self._peers.values():
                     each.note_relay_left(arrived_s)
-
-    def on_gone(self, gone: Gone) -> None:
-        for (host, _), peer in self._peers.items():
-            if host == gone.host and not gone.incarnation:
-                peer.refused_s = max(peer.refused_s, gone.echo_s)
 
     def _on_ping(self, ping: Ping, arrived_s: float) -> None:
         way = (ping.reply.spare if ping.by_spare else ping.reply.way) or None
