@@ -79,6 +79,7 @@ class Record(msgspec.Struct, frozen=True):
     settled: dict[int, int] = {}  # an earlier generation's last step that counts
     suspects: frozenset[str] = frozenset()  # blamed by most when this generation formed
     format: Literal[1] = 1
+    formed_at: int = 0  # the revision that first held this generation, if it has been written again
     resumptions: int = 0  # of all generations so far
     resumed: int = 0  # of the latest ones, without a reform between
     broken: str = ""  # why this generation cannot resume

@@ -452,6 +452,9 @@ class Rendezvous:
     async def _write(self, group: str, meeting: Meeting, record: Record) -> bool:
         revision, meeting.revision = meeting.revision, None
         assert revision is not None
+        old = meeting.record
+        formed_at = old.formed_at or revision if old and old.membership == record.membership else 0
+        record = msgspec.structs.replace(record, formed_at=formed_at)
         try:
             won = await self._archive.write(group, record, revision)
         finally:

@@ -238,7 +238,7 @@ class Witnesses:
         if has_stepped or old.generation == record.first_generation or not self._position.token:
             return None
         came, present = {join.host for join in members}, ranks_of(old.members)
-        marks = self._hearing.marks
+        marks, revision = self._hearing.marks, min(record.formed_at or revision, revision)
         unaware = [m for m in old.members if m.host not in came and marks.get(m.host, 0) < revision]
         entering = ranks_of(join for join in joins if record.may_admit(join))
         aware = len((present - ranks_of(unaware)) | entering)
