@@ -20,3 +20,4 @@ checkpoint does, and in the other it never does. The first has only a late rank,
 
 **The first fix failed a healthy group,** as a tester showed: one wait of the ring had ended by its own timeout, and nothing withdrew it. Now every wait must be told of again after the ring is first seen, which costs 6.5 s.
 `test_a_ring_that_a_timeout_has_opened_fails_no_other_group` shows it. The same tester found that a ring through a subgroup which a rank has yet to make is missed. That is open, and no fix was tried.
+Another tester moved that timeout into those 6.5 s. So a process now also withdraws a wait that has failed.

@@ -806,6 +806,7 @@ class Channel:
             self.ledger.unsent.clear()
         self.programs.clear()
         try:
+            self._family.waits.withdraw(self)
             if on_failure := self.on_failure:
                 on_failure()
             self.ledger.fail(calls, bool(verdict and verdict.certain), agent_let_go)

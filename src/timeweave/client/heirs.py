@@ -30,7 +30,7 @@ def wrong_parts(group: Group, state: State, changes: Changes, heirs: list[int]) 
             if (replica := shards.get(section.shard_of(int(ids[heir])))) is not None:
                 wrong[heir] |= {part for part in parts if after[heir, part] != after[replica, part]}
                 continue
-            is_unchecked |= bool((before != after)[:, parts].any())
+            is_unchecked = True  # the lost rank may have been alone in changing it
             for part in parts if len(shards) > 1 else ():
                 old, new = before[heir, part], after[witnesses[0], part]
                 are_alike = (table[witnesses, 1 + part] == (old, new)).all()

@@ -56,6 +56,10 @@ ASK_EVERY_S = 0.5
 UNSEEN_S = 3.0  # in which an agent tells the controllers of a rank that rests
 UNANSWERED_S = 30.0  # after which no controller is taken to mean no further run
 BEHIND = "the job is in a later run(), so %d earlier call(s) here may return with no state"
+DOUBTFUL = (
+    "this process and the job left run() at step {}, by exceptions of different classes, so it "
+    "cannot tell whether this call repeats that run or begins the next: start it again"
+)
 RESTARTED = (
     "every rank has been started again since an earlier run() ended, so the job's state is lost, "
     "and nothing shows whether it had finished: if not, start it with a new launch id"
@@ -146,7 +150,8 @@ def run(
             if state.number == NOT_HELD:
                 state.pass_over(step)
         if stop and error is not None and (stop.is_repeated or state.number != NOT_HELD):
-            raise error from None
+            # A default in place of the members' value must not reach a rank's state.
+            raise (error if state.number == NOT_HELD else _bare(error)) from None
 
     while True:
         try:
@@ -188,6 +193,12 @@ def _like_that_of(stop: Stop) -> Exception | None:
                 error.add_note(f"this ended run() on the job's members, at step {stop.step}")
                 return error
     return None
+
+
+def _bare(like: Exception) -> Exception:
+    error = type(like).__new__(type(like))
+    error.add_note(like.__notes__[-1])
+    return error
 
 
 def _comes_of_a_call(error: BaseException | None) -> bool:
@@ -391,7 +402,9 @@ class Course:
             while True:
                 answer, now_s = joiner.ask_once(question, POLL_S), time.monotonic()
                 if self._unsure and answer.noted:
-                    if self._unsure.is_retry_beside(answer.stops.get(self.run - 1)):  # rule 4
+                    if self._unsure.is_doubtful_beside(jobs := answer.stops.get(self.run - 1)):
+                        raise StateError(DOUBTFUL.format(self._unsure.step)) from None
+                    if self._unsure.is_retry_beside(jobs):  # rule 4
                         self.run -= 1
                         del self.stops[self.run]
                     self._unsure = None

@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     from timeweave.client.pending import Pending
 
 STUCK_S = 10.0
+ANY_STEP = 1 << 60
 AGAIN_S = STUCK_EVERY_S + 1.5  # a process tells only at a beat
 # These modules' threads make no call.
 HARMLESS = "multiprocessing.queues", "tqdm.", "torch.utils.data."
@@ -42,6 +43,7 @@ class Waits:
         self._channels = weakref.WeakValueDictionary[int, "Channel"]()
         self.latest: tuple[weakref.ref[Pending], int, float] | None = None  # thread, and start
         self._due_s = 0.0
+        self._told: Stuck | None = None
 
     def add(self, channel: Channel) -> None:
         if not family_of(channel.seat.first.group):
@@ -60,13 +62,25 @@ class Waits:
         called = {_key(each): _last_called(each) for each in channels}
         stuck = Stuck(_key(channel), channel.ledger.committed + 1, now_s - since_s, called)
         if len(called) > 1 and _is_alone(thread, channel) and pending.outcome is None:
+            self._told = stuck
             with contextlib.suppress(RuntimeError):
                 _thread.start_new_thread(_ask, (channel, stuck))
 
+    def withdraw(self, channel: Channel) -> None:
+        """That has failed, so its wait is over. The rest of a ring that ended it must fail too."""
+        told = self._told
+        if told and told.group == _key(channel) and channel.ledger.cause.kind != "mismatch":
+            self._told, free = None, replace(told, called=dict.fromkeys(told.called, ANY_STEP))
+            with contextlib.suppress(RuntimeError):
+                _thread.start_new_thread(_tell, (channel, free))
+
 
 def _find_ring(channel: Channel, stuck: Stuck) -> tuple[int, ...]:
-    if channel.failure or channel.ledger.committed >= stuck.step:
-        return ()
+    has_ended = channel.failure or channel.ledger.committed >= stuck.step
+    return () if has_ended else _tell(channel, stuck)
+
+
+def _tell(channel: Channel, stuck: Stuck) -> tuple[int, ...]:
     seat = channel.seat
     request = replace(seat.request(seeks_ring=True, stuck=stuck), first_members=(), first_hosts=())
     request = replace(request, group=launch_name(request.group))

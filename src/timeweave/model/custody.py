@@ -43,6 +43,10 @@ class Stop(NamedTuple):
         """Whether that call is still of this run, given how the run ended for the job."""
         return self.is_repeated and not (jobs and jobs[:2] == self[:2])
 
+    def is_doubtful_beside(self, jobs: Stop | None) -> bool:
+        """Ranks may end a run at one step with exceptions of different classes."""
+        return self.is_retry_beside(jobs) and jobs is not None and jobs.step == self.step
+
 
 class Custody(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     held: tuple[Held, ...] = ()

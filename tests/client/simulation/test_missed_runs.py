@@ -9,6 +9,7 @@ from tests.client.simulation.planting import nothing
 from tests.client.simulation.programs import staged
 from tests.client.simulation.test_between_runs import Job
 from timeweave import State, StateError
+from timeweave.model.custody import Stop
 
 OUTDATED = "may have changed since the last run()"
 
@@ -120,10 +121,7 @@ def test_a_spare_does_not_make_a_change_again_with_another_value(what):
     with staged(4) as stage:
         (job := Job(stage, program)).reach(10)
         job.kill(1)
-        if what == "rate":
-            assert job.shards() == [120] * 3
-        else:
-            assert all(isinstance(end, StateError) for end in job.ends())
+        assert all(isinstance(end, StateError) for end in job.ends())
 
 
 class EndOfEpoch(Exception):
@@ -150,6 +148,35 @@ def test_a_spares_exception_has_its_defaults():
         assert losses == [1, 1, 1, None]
 
 
+def test_but_not_if_it_has_taken_a_rank_whose_shard_they_could_reach():
+    def program(job, state, run):
+        def compute(group, state):
+            job.compute(group, state)
+            if state.step == 10:
+                raise EndOfEpoch(1)
+
+        try:
+            run(state, compute, job.apply, 30)
+        except EndOfEpoch as error:
+            losses.append(getattr(error, "loss", "unknown"))
+            stage.sleep(8)
+        run(state, job.compute, job.apply, 20)
+
+    with staged(4) as stage:
+        losses = []
+        (job := Job(stage, program)).reach(10)
+        stage.kernel.run(3)
+        job.kill(1)
+        job.ends()
+        assert losses == [1, 1, 1, "unknown"]
+
+
+def test_an_exception_of_another_class_at_the_same_step_is_taken_for_neither():
+    own = Stop(5, error=1, is_repeated=True)
+    assert own.is_doubtful_beside(Stop(5, error=2))
+    assert not any(map(own.is_doubtful_beside, (Stop(5, error=1), Stop(6, error=2), None)))
+
+
 def test_a_rank_that_raises_with_a_call_open_does_not_hang_a_peer_that_awaits_its_message():
     def program(job, _, run):
         def compute(group, state):
@@ -166,3 +193,18 @@ def test_a_rank_that_raises_with_a_call_open_does_not_hang_a_peer_that_awaits_it
         applied = []
         Job(stage, program, 3, spares=0, arrival_timeout_s=600)
         assert stage.kernel.run(30, lambda: len(applied) == 2)
+
+
+@pytest.mark.xfail(strict=True, reason="two ranks that agree are taken for proof")
+def test_a_spare_may_rightly_make_another_change_than_the_rest():
+    def program(job, state, run):
+        run(state, job.compute, job.apply, 10)
+        if state.rank >= 0:
+            state["own"] += (100, 7, 100)[state.rank]
+            stage.sleep(8)
+        run(state, job.compute, job.apply, 20)
+
+    with staged(4) as stage:
+        (job := Job(stage, program)).reach(10)
+        job.kill(1)
+        assert not any(isinstance(end, StateError) for end in job.ends())

@@ -78,10 +78,11 @@ def test_messages_in_opposite_orders_fail_in_30_s_whatever_the_timeout():
         require(max(stage.results(stage.launch(work, range(2)))) <= 30, "it took the timeout")
 
 
-def test_a_ring_that_a_timeout_has_opened_fails_no_other_group():
+@pytest.mark.parametrize("timeout_s", [13, 17, 19])
+def test_a_ring_that_a_timeout_has_opened_fails_no_other_group(timeout_s):
     def work(group):
         first, last = group.subgroup([0, 1]), group.subgroup([0, 2])
-        optional = group.subgroup([1, 2], "", 13)
+        optional = group.subgroup([1, 2], "", timeout_s)
         stage.sleep(5 * (group.rank == 0))
         if group.rank == 1:
             with pytest.raises(CollectiveError, match="late"):
