@@ -9,3 +9,6 @@ Found by a tester, which is a model. The job used a grant, and its next loss end
 **Test.** `test_nor_does_a_spare_unless_it_is_known_as_revoked` and `test_nor_does_one_that_a_launch_on_a_testbed_makes`.
 
 **Cost.** While only silent hosts know of a revocation, a spare with that grant can join a running launch of the same owner. Replacements still wait, since they can go on with no running rank. `timeweave launch` starts 1 s later if no controller answers.
+
+**The spares' exemption is undone.** Another tester showed that cost: a revoked spare was given a job's state. That is worse than a wait which a drain ends.
+The first test is now `test_a_good_spare_does_not_wait`, which is expected to fail, beside `test_a_spare_waits_while_only_a_silent_host_knows_of_its_revocation`.

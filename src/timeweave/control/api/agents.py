@@ -80,16 +80,13 @@ async def _once_settled(leader: Leader, answer: HeartbeatAnswer) -> HeartbeatAns
 
 
 async def check_grant(leader: Leader, token: str, joins: Sequence[bytes] = ()) -> None:
-    """After a start the hosts are heard first, but not for ranks that their agents have let run.
-
-    Nor for spares, which get a place only beside such ranks.
-    """
+    """After a start the hosts are heard first, but not for ranks that their agents have let run."""
     if not (owner := named_in(token)):
         return
     era = era_in(token)
     if not leader.witnesses.can_judge(era) and not revoked(token, leader.revocations.names):
         asking = (read_join(each, owner) for each in joins)
-        if not (joins and all(join.generation >= 0 or join.is_spare for join in asking)):
+        if not (joins and all(join.generation >= 0 for join in asking)):
             await leader.witnesses.until_can_judge(era)
     if refusal := revoked(token, leader.revocations.names):
         raise Refused(refusal, 403)
