@@ -55,16 +55,22 @@ class Adder(NamedTuple):
 
     def tested(self) -> Iterator[Variable]:
         """The variables in the conditions that skip such a call, or return before it."""
-        steps, lines = list(dis.get_instructions(self.code)), set[int]()
-        needed = set[str]()  # to be true, so that clearing one would not bring the hook back
+        steps = list(dis.get_instructions(self.code))
         for call in filter(self._adds, steps):
-            jumps = [it for it in steps if "_IF_" in it.opname and it.offset < call.offset]
-            for jump in jumps:
-                skipped = (it for it in steps if jump.offset < it.offset < jump.argval)
-                if any(it is call or it.opname.startswith("RETURN") for it in skipped):
-                    lines.add(_place(jump)[0])
-                if jump.opname.endswith("IF_FALSE") and call.offset < jump.argval:
-                    needed.add(_subject(steps[: steps.index(jump)]))
+            yield from self._tested_for(call, steps)
+
+    def _tested_for(
+        self, call: dis.Instruction, steps: list[dis.Instruction]
+    ) -> Iterator[Variable]:
+        lines = set[int]()
+        needed = set[str]()  # to be true, so that clearing one would not bring the hook back
+        jumps = [it for it in steps if "_IF_" in it.opname and it.offset < call.offset]
+        for jump in jumps:
+            skipped = (it for it in steps if jump.offset < it.offset < jump.argval)
+            if any(it is call or it.opname.startswith("RETURN") for it in skipped):
+                lines.add(_place(jump)[0])
+            if jump.opname.endswith("IF_FALSE") and call.offset < jump.argval:
+                needed.add(_subject(steps[: steps.index(jump)]))
         tests = (it for it in steps if _place(it)[0] in lines and it.opname.startswith("LOAD"))
         names = [it.argval for it in tests if type(it.argval) is str]
         for name in names:
@@ -132,6 +138,7 @@ class Flags:
     def __init__(self, adders: Iterable[Adder], saved: Container[int]) -> None:
         """`saved` has the ids of the collections that a load puts back whole."""
         self.lacking: set[str] = set()  # the paths of those that were set only in a loaded image
+        self.absent: set[str] = set()  # likewise, of those that began with no value of their own
         tested = [(f"{at.path}/{it.name}", it, it.read()) for at in adders for it in at.tested()]
         self._given = [each for each in tested if _is_clear(each[2])]
         self._collections = [
@@ -149,8 +156,8 @@ class Flags:
     def load(self, saved: list[str]) -> None:
         paths = set(saved)
         for path, it, given in self._given:
-            if path in paths and given and not _is_set(it, given):
-                self.lacking.add(path)
+            if path in paths and not _is_set(it, given):
+                (self.lacking if given else self.absent).add(path)
             elif path not in paths and _is_set(it, given):
                 it.write(given)
                 if isinstance(value := given.get("value"), COLLECTIONS):

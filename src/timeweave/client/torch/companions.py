@@ -46,3 +46,7 @@ class Companions:
         """Whether the other is assigned wherever this one is."""
         runs = self._runs.get(name)
         return bool(runs and name not in self._counts and runs <= self._runs.get(other, set()))
+
+    def goes_just_with(self, name: object, other: object) -> bool:
+        """Whether the other, which may be a count, is also assigned nowhere else."""
+        return self.goes_with(name, other) and self._runs[name] == self._runs[other]

@@ -40,6 +40,7 @@ class Hook(NamedTuple):
 class Handles:
     def __init__(self) -> None:
         self.lacking_flags: set[str] = set()
+        self.absent_flags: set[str] = set()  # see `Flags.absent`
         self._first: dict[Any, int] = {}  # the first key of each kind of hook in each table
         self._loaded: dict[int, Hook] = {}  # by key
         self._brought: set[int] = set()  # the keys of those that this process did not have
@@ -88,7 +89,8 @@ class Handles:
             if _kind(old) != _kind(new):
                 continue
             is_same = _held(old, int, float) == _held(new, int, float)
-            is_same &= bool(self.lacking_flags) or self._loaded[key].digest in (None, digest)
+            if not (self.lacking_flags or self.absent_flags):
+                is_same &= self._loaded[key].digest in (None, digest)
             is_second = not (is_same or key in self._renewed or _may_change(new))
             is_added = key in table and is_second and not self.lacking_flags
             is_replaced = key not in table and (self._loaded[key].has_handle or not is_second)

@@ -39,6 +39,7 @@ from timeweave.client.torch.fields import (
     are_programs,
     holds_job,
     is_programs,
+    write_nothing,
 )
 from timeweave.client.torch.leftovers import has_position
 from timeweave.client.torch.variables import Variable
@@ -46,6 +47,7 @@ from timeweave.client.torch.variables import Variable
 CALLED_BY_PYTORCH = {"forward", "step", "get_lr", "backward", "setup_context"}
 OF_PROCESS = DataLoader, Dataset, Sampler, Queue
 VARIABLE = Access(Variable.read, Variable.write, " {}")
+IDENTITY = Access(lambda _: {}, write_nothing)
 
 
 class Reach:
@@ -91,10 +93,10 @@ class Reach:
 
     def _companions(self, path: str, owner: Any) -> None:
         """The attributes that are assigned just when a number that counts is. Not their insides."""
-        held, goes_with = vars(owner), self._contents.companions.goes_with
+        held, companions = vars(owner), self._contents.companions
         notes = [name for name in self._names & held.keys() if type(held[name]) in ATOMS]
         for name in sorted(held.keys() - self._names):
-            is_paired = any(goes_with(name, note) and goes_with(note, name) for note in notes)
+            is_paired = any(companions.goes_just_with(note, name) for note in notes)
             if is_paired and not isinstance(owner, type | ModuleType):
                 self._contents.add_reached(f"{path}.{name}'s", Variable(owner, name), VARIABLE)
 
@@ -177,7 +179,11 @@ class Reach:
             self._contents.companions.note_methods(type(it))
             has_pool = any(isinstance(each, Executor) for each in held.values())
             is_helper = id(it) in self._contents.helpers and not has_pool
-            if holds_job(held) or self._runs_loop(it) or (is_trainer(it, held) and not is_helper):
+            is_owner = is_trainer(it, held) and not is_helper and hasattr(it, "__dict__")
+            has_loop = holds_job(held) or self._runs_loop(it)
+            if (is_owner or has_pool) and not has_loop:
+                self._take(path, it, IDENTITY)  # so that a later hook is not bound to a copy
+            if has_loop or is_owner:
                 while path in self._owners:
                     path += "'"
                 self._owners |= {path: it} if hasattr(it, "__dict__") else {}

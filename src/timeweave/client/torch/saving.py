@@ -102,6 +102,7 @@ class Saver:
         self._bulk, flags = reach.bulk, Flags(adders, self._contents.paths)
         self.uses = self._contents.uses
         self._contents.handles.lacking_flags = flags.lacking
+        self._contents.handles.absent_flags = flags.absent
         self._bulk.check()
         self.own = [*GLOBALS.values(), Entry(flags.get, flags.load)]
         self.own += (Entry(each.get, each.set) for each in self.uses)
