@@ -41,4 +41,4 @@ def test_both_backends_get_every_answer_right():
     flags = "unshaped-small", "--racks", "2", "--steps", "3"
     done = CliRunner().invoke(training_step.main, flags, catch_exceptions=False)
     assert done.exit_code == 0, done.output
-    assert [line.split()[1] for line in done.output.splitlines()[-2:]] == ["timeweave", "gloo"]
+    assert [line.split()[1] for line in done.stdout.splitlines()[-2:]] == ["timeweave", "gloo"]

@@ -322,12 +322,14 @@ def test_a_pairs_drain_is_listed_when_only_its_opened_cable_is_left(service):
     assert not drain(service, "l0:l1", undo=True)["links"]
 
 
-def test_the_other_calls_of_a_job_with_groups_avoid_its_cable_in_its_new_place(service):
+def test_the_other_calls_of_a_job_with_groups_avoid_its_cable_in_its_new_place(
+    service, monkeypatch
+):
     apply(service, bundle(*"ABC"))
     groups = tuple(GroupRequest("all-to-all", tuple(HOSTS[n::2]), size=SIZE) for n in (0, 1))
     avoided = [("l0", "l1", 1), ("l1", "l0", 1)]
     service.submit("train", size=0, hosts=HOSTS, groups=groups, avoid_links=avoided)
-    service.topology = bundle(*"BC")
+    monkeypatch.setattr(service, "topology", bundle(*"BC"))
     apply(service, service.topology)
     version = service.root("train", list(HOSTS), PlanKey("all-gather", SIZE)).next_version()
     on_b, on_c = link_bytes(service.schedule(version))[-4:].reshape(2, 2)
