@@ -8,3 +8,5 @@ With half of the load, both passed three runs of three.
 **Likely cause.** A shaper that is not run for a while does not catch up, and each test judged one transfer of under a second. This was not traced.
 
 **Fix.** Each takes the best of three transfers, within the same bounds. A shaper that is too fast or too slow still fails. Neither is a fault test.
+
+**Again.** The first test then measured 88% in a whole run, beside seven other testbeds, and passed three times alone. So `./run test` now runs that file by itself, after the other tests of clusters. Its bounds are unchanged.
