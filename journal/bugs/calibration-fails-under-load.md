@@ -10,3 +10,4 @@ With half of the load, both passed three runs of three.
 **Fix.** Each takes the best of three transfers, within the same bounds. A shaper that is too fast or too slow still fails. Neither is a fault test.
 
 **Again.** The first test then measured 88% in a whole run, beside seven other testbeds, and passed three times alone. So `./run test` now runs that file by itself, after the other tests of clusters. Its bounds are unchanged.
+The longest simulated history runs by itself too. It needs 265 s of a core, and passed pytest's 600 s on a shared one. Its seeds and its limit are unchanged.
