@@ -121,9 +121,24 @@ def test_hosts_with_a_default_name_stay_apart_whatever_their_ports_are_called(re
     assert len(links) == 2 and all(it.endswith(" 100") for it in links) and "share a name" in notes
 
 
-def test_a_numbered_host_with_a_chassis_id_for_each_port_needs_no_file(read):
-    machines = {f"leaf{n}": [heard("swp1", "g7", n, f"eth{n}")] for n in (1, 2)}
-    assert read(dump(machines), *HOST_RATE)[0] == ["g7 leaf1 100", "g7 leaf2 100"]
+TWO_IDS = {f"leaf{n}": [heard("swp1", "g7.lab", n, f"eth{n}")] for n in (1, 2)}
+
+
+@pytest.mark.parametrize("own", [{}, {"g7": []}, {"g7": [heard("eth1", "leaf1", 11, "swp1")]}])
+def test_hosts_with_one_numbered_name_are_not_merged_on_a_guess(read, own):
+    links, error = read(dump(TWO_IDS | own), *HOST_RATE)
+    assert links is None and "one host or several: g7" in error and "--merge" in error
+
+
+@pytest.mark.parametrize("name", ["g[1-9]", "g7.lab"])
+def test_a_host_with_a_chassis_id_for_each_port_needs_no_file_if_the_user_says_so(read, name):
+    assert read(dump(TWO_IDS), *HOST_RATE, "--merge", name)[0] == ["g7 leaf1 100", "g7 leaf2 100"]
+
+
+def test_merge_is_refused_where_it_cannot_be_right(read):
+    twins = {f"leaf{n}": [heard("swp1", "g7", n, "eth1")] for n in (1, 2)}
+    assert "g7 cannot be one host" in read(dump(twins), *HOST_RATE, "--merge", "g7")[1]
+    assert "--merge goes only with" in read(f"graph {{ {FABRIC} }}", *RATES, "--merge", "h")[1]
 
 
 def test_a_namesake_in_another_domain_is_no_echo(read):

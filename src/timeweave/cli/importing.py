@@ -48,6 +48,9 @@ QUESTIONS = {"host": "each host's link to {}", "uplink": "all cables from {} up 
 @click.option("--topology", "chosen", metavar="NAME", help="Which of topology.yaml's to read.")
 @click.option("--keep-unnamed", is_flag=True, help="Make each adapter with no host name a host.")
 @click.option(
+    "--merge", multiple=True, metavar="LIST", help="Hosts with an LLDP chassis id for each port."
+)
+@click.option(
     "--routing", type=click.Choice(["static", "ecmp"]), default="static", show_default=True
 )
 def import_command(
@@ -63,6 +66,7 @@ def import_command(
     labels: str,
     chosen: str | None,
     keep_unnamed: bool,
+    merge: tuple[str, ...],
     routing: Literal["static", "ecmp"],
 ) -> None:
     """Turn a cluster's own description into topology.json.
@@ -86,9 +90,11 @@ def import_command(
         refuse_to_overwrite(file, output)
     with naming("--hosts"):
         named_hosts = hostlist.expand(",".join(hosts))
+    with naming("--merge"):
+        merged = hostlist.expand(",".join(merge))
     keys = [label.strip() for label in labels.split(",") if label.strip()]
     paths = [STANDARD_INPUT if str(file) == "-" else file for file in files]
-    survey = read_survey(paths, Choices(named_hosts, keep_unnamed, chosen, keys))
+    survey = read_survey(paths, Choices(named_hosts, keep_unnamed, chosen, keys, merged))
     with naming("--without"):
         survey.leave_out(hostlist.expand(",".join(without)))
     if hosts:

@@ -33,12 +33,14 @@ class Choices:
     keep_unnamed: bool = False
     topology: str | None = None
     labels: Sequence[str] = ()
+    merged: Sequence[str] = ()
 
     def require_only(self, flag: str = "") -> None:
         for name, is_given, kind in (
             ("--topology", self.topology is not None, "Slurm's topology.yaml"),
             ("--keep-unnamed", self.keep_unnamed, "ibnetdiscover's output"),
             ("--labels", self.labels, "Kubernetes' nodes"),
+            ("--merge", self.merged, "lldpctl's output"),
         ):
             require(not is_given or name == flag, f"{name} goes only with {kind}")
 
@@ -86,8 +88,8 @@ def _read(path: PathLike, choices: Choices) -> Survey:
 def _read_document(document: Any, choices: Choices) -> Survey:
     require(isinstance(document, dict) and document, _UNKNOWN)
     if all(map(lldp.is_lldp, document.values())):
-        choices.require_only()
-        return lldp.read_lldp(document).survey(choices.hosts)
+        choices.require_only("--merge")
+        return lldp.read_lldp(document, choices.merged).survey(choices.hosts)
     if "Instances" in document:
         choices.require_only()
         return clouds.read_ec2(document)

@@ -32,9 +32,10 @@ def is_lldp(document: Any) -> bool:
     return isinstance(document, dict) and "lldp" in document
 
 
-def read_lldp(documents: Mapping[str, Any]) -> Cabling:
+def read_lldp(documents: Mapping[str, Any], merged: Collection[str]) -> Cabling:
     """The keys are the machines' names, which lldpctl does not print.
 
+    Each of the `merged` names is one host, however many chassis ids it has.
     No rate is taken, since a port's medium is the nearest that the sender's software knows.
     """
     cabling, heard = Cabling(), []
@@ -43,7 +44,7 @@ def read_lldp(documents: Mapping[str, Any]) -> Cabling:
             heard += _neighbours(name, document)
     silent = sorted(documents.keys() - {it.near.device for it in heard}, key=natural_order)
     heard = _on_own_cables(heard, cabling.notes)
-    names = _device_names(documents, heard, cabling.notes)
+    names = _device_names(documents, heard, set(map(_short_name, merged)), cabling.notes)
     seen: dict[tuple[str, str], list[tuple[Port, Port]]] = defaultdict(list)
     echoes = set()  # of its own adapter's other function, or from a bridge
     for it in heard:
@@ -82,7 +83,7 @@ def _on_own_cables(heard: list[_Heard], notes: list[str]) -> list[_Heard]:
 
 
 def _device_names(
-    machines: Collection[str], heard: list[_Heard], notes: list[str]
+    machines: Collection[str], heard: list[_Heard], merged: set[str], notes: list[str]
 ) -> dict[tuple[str, str], str]:
     """By system name and chassis id, of which a file has only the first.
 
@@ -94,6 +95,7 @@ def _device_names(
     own = _grouped(heard, lambda it: _short_name(it.near.device))
     namesakes = _grouped(heard, lambda it: names[it.system, it.chassis])
     joined: list[str] = []
+    unclear: list[str] = []
     apart: set[str] = set()
     for short in sorted({*files, *namesakes}, key=natural_order):
         devices = {short: namesakes[short]}
@@ -103,8 +105,13 @@ def _device_names(
         for name, sightings in list(devices.items()):
             if len({it.chassis for it in sightings}) < 2:
                 continue
-            if _is_one_host(short, own[short], sightings):
+            could_be_one = _could_be_one_host(sightings)
+            if short in merged or (could_be_one and _are_mutual(own[short], sightings)):
+                why = "it has a switch's ports, or two of one name"
+                require(could_be_one, f"--merge: {name} cannot be one host, since {why}")
                 joined.append(name)
+            elif could_be_one and any(map(str.isdigit, short)):  # no default, such as `localhost`
+                unclear.append(name)
             else:
                 del devices[name]
                 devices |= _grouped(sightings, lambda it: f"{it.system}-{it.chassis}")
@@ -114,6 +121,12 @@ def _device_names(
             for machine in files[short]:
                 _require_own_name(machine, own[short], devices)
                 names[machine, ""] = machine
+    require(
+        not unclear,
+        f"each of these names has several chassis ids, so it could be one host or several: "
+        f"{brief(unclear)}. Rename hosts that share a name. For a single host, include its own "
+        "file with all of its cables, or name it with --merge",
+    )
     twice = first_repeat(names[machine, ""] for machine in machines)
     require(twice is None, f"two files are named for the machine {twice!r}")
     if joined:
@@ -131,15 +144,10 @@ def _has_domains(short: str, files: list[str], own: list[_Heard], sightings: lis
     return len(full_names - {short, ""}) > 1
 
 
-def _is_one_host(short: str, own: list[_Heard], sightings: list[_Heard]) -> bool:
-    """A host's adapters may each have their own chassis id, but no two have the same port.
-
-    A name with no number in it may be a default, such as `localhost`, which many hosts have.
-    """
+def _could_be_one_host(sightings: list[_Heard]) -> bool:
+    """A host's adapters may each have their own chassis id, but no two have the same port."""
     ports = [port for _, port in {(it.chassis, it.port) for it in sightings}]
-    if len(set(ports)) < len(ports) or any(map(is_switch_port, ports)):
-        return False
-    return any(map(str.isdigit, short)) or _are_mutual(own, sightings)
+    return len(set(ports)) == len(ports) and not any(map(is_switch_port, ports))
 
 
 def _are_mutual(own: list[_Heard], sightings: list[_Heard]) -> bool:
