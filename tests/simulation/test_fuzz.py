@@ -12,6 +12,8 @@ from tests.simulation.job import Job
 from tests.simulation.network import KEY
 from tests.simulation.test_promises import finish, star, start
 from timeweave.protocol import datagrams
+from timeweave.protocol.advice import Advice, Report
+from timeweave.protocol.coordinate.digests import Digest
 
 ODD_VALUES = [0, 1, -1, 7, 2**63, 0.5, 1e308, float("nan"), float("inf"), "", "h1", "h9", b"", b"x"]
 ODD_VALUES += [None, True, [], [[]], [1, "a"], {}, {1: 2}, b"\xff" * 12]
@@ -38,6 +40,16 @@ def garbling(network, random, chosen):
     network.forged = True
     for host in network.hosts:
         host.node.on_datagram = partial(garble, host.node.on_datagram)
+
+
+@pytest.mark.parametrize("time_s", [float("nan"), float("inf"), -float("inf"), 1e308])
+def test_a_message_whose_clock_is_nonsense_counts_as_lost(time_s):
+    """A coordinator would keep it as the time at which a flow was last heard of, for good."""
+    for kind, name in (Report, "sent_s"), (Advice, "at_s"), (Digest, "made_s"):
+        (clock,) = (it.type for it in msgspec.structs.fields(kind) if it.name == name)
+        assert msgspec.msgpack.decode(msgspec.msgpack.encode(2e9), type=clock) == 2e9
+        with pytest.raises(msgspec.DecodeError):
+            msgspec.msgpack.decode(msgspec.msgpack.encode(time_s), type=clock)
 
 
 @pytest.mark.parametrize("seed", range(10))

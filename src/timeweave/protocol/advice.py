@@ -13,6 +13,7 @@ from timeweave.protocol.fabric import Way
 from timeweave.remote.messages import GroupOrders, Outline
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
+Instant = Annotated[float, msgspec.Meta(ge=-1e12, le=1e12)]  # on some host's clock
 BY_LINK = np.dtype([("link", "<u4"), ("value", "<f4")])
 
 
@@ -102,7 +103,7 @@ class Frames(msgspec.Struct, array_like=True):
 class Report(msgspec.Struct, array_like=True, tag=16):
     wiring: str
     host: int
-    sent_s: float
+    sent_s: Instant
     way_back: Way
     flight_s: Seconds  # of this report
     round_trip_s: Seconds  # of its longest path
@@ -142,7 +143,7 @@ class Advice(msgspec.Struct, array_like=True, tag=17):
         bytes  # BY_LINK: the share of its allowance that fuller links get; negated, to ask for more
     )
     bundled: bool  # it tells no link of a bundle from another
-    at_s: float  # when it was made, on the receiver's clock
+    at_s: Instant  # when it was made, on the receiver's clock
     heard: bool  # the receiver's report came in this round
     paces: list[Pace]
     dead_switches: list[int] = []  # whose links `slow` leaves out

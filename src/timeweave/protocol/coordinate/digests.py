@@ -11,7 +11,7 @@ import zstandard
 from msgspec.structs import replace
 
 from timeweave.errors import TimeweaveError
-from timeweave.protocol.advice import Advice, Parcel, Report, Seconds, pack, unpack
+from timeweave.protocol.advice import Advice, Instant, Parcel, Report, Seconds, pack, unpack
 from timeweave.protocol.coordinate.columns import distinct
 from timeweave.protocol.datagrams import encode
 from timeweave.protocol.fabric import Way
@@ -77,7 +77,7 @@ class Digest(msgspec.Struct, array_like=True):
     """Some hosts' reports as tables, which coordinate/digests.py describes."""
 
     gatherer: int
-    made_s: float
+    made_s: Instant
     bundled: bool  # it names each link by the leader of its bundle
     hosts: bytes  # HEARD, for each report
     seats: bytes  # SEAT, for each of their open steps
