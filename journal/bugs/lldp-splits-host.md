@@ -4,6 +4,6 @@ Found by a tester, a model that had written none of the code. The fix for merged
 
 **Cause.** Two chassis ids always meant two devices.
 
-**Fix.** They are one host, with a note, if no port's name repeats and none is a switch's.
+**Fix.** They are one host, with a note, if no port's name repeats and none is a switch's. That [now needs the host's own file, or `--merge`](lldp-merges-namesakes.md).
 
 **Test.** `test_a_host_may_have_a_chassis_id_for_each_port_and_hear_itself` in `tests/model/test_import_guesses.py`.

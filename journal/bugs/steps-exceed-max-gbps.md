@@ -11,6 +11,9 @@ published plan to the ceilings of a slowed testbed.
 advice allowed 8 times the ceiling. Senders now count such links. And a plan's share did not show how many groups divide a ceiling, since a
 rival that slows every route alike causes no replan, so the controllers count them.
 
+**The tester's script** sends zeros and counts the payload, so since packing it shows 2.86 times the ceiling. With random bytes, and nothing else changed, its two cases
+show 0.99 and 0.92 on real links.
+
 **Cost.** None without `max_gbps`. With it, a call with counts takes each of a link's senders to have as much as itself until advice comes.
 
 **Test.** `test_steps_keep_to_a_links_ceiling` in `tests/simulated/test_ceilings.py`.
