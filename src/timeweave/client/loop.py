@@ -42,6 +42,7 @@ from timeweave.client.recovery import (
     Misfits,
     Replicas,
     Restore,
+    Unproven,
     Unsearched,
     share_flag,
 )
@@ -317,6 +318,8 @@ class Loop:
                 self.fail(error)
             except Misfits as misfits:
                 self._turn_away(misfits)
+            except Unproven:
+                self._next_generation(None)
             except Unsearched:
                 self.await_ranks("a lost rank may have a later checkpoint")
             else:

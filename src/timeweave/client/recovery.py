@@ -64,6 +64,10 @@ class Unsearched(Exception):
     """Raised on all ranks: one that is missing may have a later checkpoint to start from."""
 
 
+class Unproven(Exception):
+    """Raised on all ranks: a shard could not be made again, so a reform must await its holder."""
+
+
 class Behind(Exception):
     """Raised on all ranks: some have come from the run before, and now go back to their program."""
 

@@ -31,14 +31,14 @@ from typing import Any
 from msgspec.structs import replace
 
 from timeweave.client import loop as loops
-from timeweave.client.agent_socket import AgentSocket
 from timeweave.client.bystanders import Bystanders
 from timeweave.client.environment import Identity
 from timeweave.client.group import Group, connect
 from timeweave.client.idle import Idle, Overtaken, longest_rest_s
-from timeweave.client.joining import GREETING_S, Joiner
+from timeweave.client.joining import Joiner
 from timeweave.client.loop import Loop, Update
 from timeweave.client.recovery import Keeper, Restore, digest_of
+from timeweave.client.resting import Rest
 from timeweave.client.state import State
 from timeweave.errors import (
     CollectiveError,
@@ -50,7 +50,7 @@ from timeweave.errors import (
 )
 from timeweave.model.custody import NOT_HELD, Stop
 from timeweave.model.membership import Departure
-from timeweave.remote.rendezvous import POLL_S, RESTING, Join
+from timeweave.remote.rendezvous import POLL_S, Join
 
 ASK_EVERY_S = 0.5
 UNSEEN_S = 3.0  # in which an agent tells the controllers of a rank that rests
@@ -242,7 +242,7 @@ class Course:
         self._unsure: Stop | None = None  # its own, until it knows whether that ended the run
         self._bystanders = Bystanders()
         self._has_failed = False  # a call, which led to that exception
-        self._resting: AgentSocket | None = None
+        self._resting: Rest | None = None
 
     @classmethod
     def of(cls, identity: Identity, first: Join) -> Course:
@@ -425,15 +425,10 @@ class Course:
                 time.sleep(ASK_EVERY_S)
 
     def _rest(self) -> None:
-        """Its agent says that this process lives, so that spares wait for a further run."""
-        if self._is_alone:
-            return
-        sign = replace(self._place, group=self._place.group + RESTING, ready=False, custody=None)
-        with suppress(TimeweaveError, OSError, EOFError):
-            self._resting = AgentSocket(self._identity.state, self._identity.host, GREETING_S)
-            self._resting.greet("", GREETING_S, sign)
+        if not self._is_alone:
+            self._resting = Rest(self._identity, self._place)
 
     def _stop_resting(self) -> None:
         if self._resting:
-            self._resting.close()
+            self._resting.end()
         self._resting = None

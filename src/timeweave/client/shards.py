@@ -13,7 +13,7 @@ same shard are its *replicas*. An *image* is a shard's bytes, with the number of
 6. Between two runs the program may change any shard unseen. So a further run goes on from the
    arrays alone, and sets the images aside as *left*. A lost shard is made again from its left image
    by a process that is behind (see `runs`), whose program then does what the lost one's did.
-   That is checked as far as it can be: see `heirs`.
+   Unless there is evidence for the result (see `heirs`), only the lost rank has that shard.
 7. Otherwise a left image counts only if no process's program has touched the state meanwhile.
 """
 
@@ -27,9 +27,17 @@ from typing import NamedTuple
 import numpy as np
 
 from timeweave.client.group import Group
-from timeweave.client.heirs import Changes, wrong_parts
+from timeweave.client.heirs import judge
 from timeweave.client.pending import Pending, Receipt
-from timeweave.client.recovery import Keeper, Misfits, digest_of, gather, odd_ones, start_transfer
+from timeweave.client.recovery import (
+    Keeper,
+    Misfits,
+    Unproven,
+    digest_of,
+    gather,
+    odd_ones,
+    start_transfer,
+)
 from timeweave.client.state import Section, State
 from timeweave.errors import CollectiveError, OutcomeUnknown, StateError
 from timeweave.model.custody import NOT_HELD, Held, Number
@@ -37,6 +45,8 @@ from timeweave.model.membership import LEAST_PRIORITY
 from timeweave.remote.rendezvous import name_ranks
 
 Place = tuple[int, str]  # a rack and a host
+
+OUTDATED = ", which the program may have changed since the last run()"
 
 
 class Label(NamedTuple):
@@ -83,8 +93,10 @@ class Shards(Keeper):
         self._background: Group | None = None  # that carries this generation's copies
         self._number = NOT_HELD  # that the last comparison chose
         self._first_ids: Sequence[int] = ()  # of the processes, as last compared
-        self._changes: Changes = []  # by its program before this run, until a step counts
-        self._is_heir = False  # it made them in a lost rank's place
+        self._given: list[int] = []  # the digests with which this run began, until a step counts
+        self._is_heir = False  # it came by those arrays in a lost rank's place, and is unchecked
+        self._claim: int | None = None  # its entry of `starts`, meanwhile
+        self._was_refused = False  # an heir, since the last step
 
     def kind(self) -> tuple[str, str]:
         return "the names or the sharding", repr([each.name for each in self.state.sections])
@@ -93,7 +105,7 @@ class Shards(Keeper):
         group = self.group
         self.keep()
         changes = [field for shelf in self._shelves for field in shelf.changed]
-        changes.insert(0, self._is_heir and bool(self._changes))
+        changes.insert(0, self._is_heir and bool(self._given))
         most = max(len(shelf.images) for shelf in self._shelves)
         table = gather(group, np.array([group.rank, group._channel.agent.rack, most, *changes]))
         firsts, racks, counts, are_heirs = table.T[:4]
@@ -105,14 +117,10 @@ class Shards(Keeper):
             self._shelves, np.hsplit(table[:, 4:], len(self._shelves)), strict=True
         ):
             shelf.drop_untrue(max(Number(*row) for row in rows.tolist()))
-        wrong = self.missed()
+        self._drop(self.missed())
         if heirs := np.flatnonzero(are_heirs).tolist():
-            wrong |= wrong_parts(group, self.state, self._changes, heirs)
-        for shelf, parts in zip(self._shelves, self.state.indices, strict=False):
-            if wrong.intersection(parts):
-                self.state.mark(NOT_HELD)
-                shelf.images = [image for image in shelf.images if image.label.number < NOT_HELD]
-        self.is_stale = self._is_heir = False
+            self._check(heirs)
+        self.is_stale = False
         whole = [shelf.compare(group, places, int(counts.max())) for shelf in self._shelves]
         self._number = max([NOT_HELD, *set.intersection(*whole)])
         for shelf in self._shelves:
@@ -121,7 +129,7 @@ class Shards(Keeper):
         lacking = {
             rank for shelf in self._shelves for rank in shelf.lacking(max(latest, self.floor))
         }
-        self.lost = f"the shards of {name_ranks(lacking)}"
+        self.lost = f"the shards of {name_ranks(lacking)}" + OUTDATED * self._was_refused
         misfits = {rank for shelf in self._shelves for rank in shelf.misfits(self._number)}
         for shelf in self._shelves:
             misfits |= self._bereft().intersection(shelf.misfits(as_left(self.floor)))
@@ -129,6 +137,32 @@ class Shards(Keeper):
             reason = f"its arrays differ in shape or dtype from its rank's shard: here {self.state}"
             raise Misfits(reason, misfits, anywhere=False)
         return self._number
+
+    def _check(self, heirs: list[int]) -> None:
+        unproven, wrong = judge(self.group, self.state, self._given, self._claim, heirs)
+        self._drop(wrong)
+        if self.group.rank in unproven:
+            self._disown()
+        elif self._claim is not None and not wrong:
+            self.starts[self.state.step] = self._claim
+        self._is_heir, self._claim = self._is_heir and self.is_behind, None
+        if unproven:
+            self._was_refused = True
+            for shelf in self._shelves:
+                shelf.drop_left()
+            raise Unproven
+
+    def _disown(self) -> None:
+        """What it has made as an heir is nobody's state."""
+        self._drop(set(range(len(self.state.parts))))
+        self._given, self._is_heir, self._claim = [], False, None
+
+    def _drop(self, wrong: set[int]) -> None:
+        """Its arrays, and the images of the sections with these parts, unless they are left."""
+        for shelf, parts in zip(self._shelves, self.state.indices, strict=False):
+            if wrong.intersection(parts):
+                self.state.mark(NOT_HELD)
+                shelf.images = [image for image in shelf.images if image.label.number < NOT_HELD]
 
     def share(self) -> None:
         self.revive(self._number)
@@ -169,7 +203,7 @@ class Shards(Keeper):
             raise Misfits(reason, bereft, anywhere=False)
         for shelf, ranks in zip(self._shelves, [] if is_touched else lacking, strict=False):
             shelf.renumber(as_left(self.floor), self.floor, ranks)
-        self.lost += ", which the program may have changed since the last run()"
+        self.lost = self.lost.removesuffix(OUTDATED) + OUTDATED
         return not is_touched
 
     def fallback(self) -> Number:
@@ -191,7 +225,9 @@ class Shards(Keeper):
 
     def take_rank(self, rank: int) -> None:
         if rank != self.state.rank:
-            self._changes = []
+            if self._is_heir:
+                self._disown()
+            self._given = []
             self.keep()
             self.state.mark(NOT_HELD)
         super().take_rank(rank)
@@ -222,7 +258,7 @@ class Shards(Keeper):
 
     def note_commit(self) -> None:
         super().note_commit()
-        self._changes = []
+        self._given, self._was_refused = [], False
         for shelf in self._shelves:
             shelf.drop_all_but(self.state.number)
 
@@ -234,13 +270,19 @@ class Shards(Keeper):
 
     def reopen(self, code: object, run: int) -> None:
         is_further, is_next = run != self.run, run == self.run + 1
-        before = self._left_as
+        state, before = self.state, self._left_as
         super().reopen(code, run)
         if (number := self.state.number) != NOT_HELD and is_further:
             self.is_opening = is_next
-            self._changes = [
-                (old[1], new[1]) for old, new in zip(before, self._left_as, strict=False)
-            ]
+            self._given = [digest for _, digest in self._left_as]
+            state.written |= {
+                (run, index)
+                for index, old in enumerate(before)
+                if old != self._left_as[index] or state.parts[index].name in state.assigned
+                if is_next
+            }
+        if self._is_heir:
+            self._claim = self.starts.pop(state.step, None)
         for shelf in self._shelves:
             if is_further:
                 shelf.set_aside()
@@ -319,9 +361,12 @@ class _Shelf:
 
     def set_aside(self) -> None:
         """Rule 6."""
-        self.images = [image for image in self.images if image.label.number > NOT_HELD]
+        self.drop_left()
         for image in self.images:
             image.label = image.label._replace(origin=as_left(image.label.number).origin)
+
+    def drop_left(self) -> None:
+        self.images = [image for image in self.images if image.label.number > NOT_HELD]
 
     def take_back(self) -> None:
         """The reverse, but for what its arrays have replaced."""

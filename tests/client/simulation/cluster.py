@@ -31,6 +31,7 @@ from timeweave.client import (
     lookout,
     loop,
     pairs,
+    resting,
     resuming,
     route,
     runs,
@@ -50,7 +51,7 @@ from timeweave.remote.statedir import StateDir
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 CLIENT = agent_socket, bell, channel, joining, pairs, resuming, route, transfer, turns
-CLIENT += asking, idle, lookout, loop, runs, standstill, stuck
+CLIENT += asking, idle, lookout, loop, resting, runs, standstill, stuck
 SERVICE = attendance, deaths, door, presence, sightings, rendezvous
 ELECTION_S = 1.5
 

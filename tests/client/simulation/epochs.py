@@ -18,14 +18,14 @@ RANKS, RUN_STEPS = 3, 3
 FAULTS = "kill", "kill", "exit", "freeze", "crash", "drain"
 
 
-def run_story(seed: int) -> None:
+def run_story(seed: int, faults: tuple[str, ...] = FAULTS, amount: int = 1000) -> None:
     """One fault at a time, so it must end with every change made once."""
     random = Random(f"epochs {seed}")
     spares, rest_s = random.choice([0, 1, 1, 2]), random.choice([0, 0.3, 3, 10])
     size, reached = RANKS + spares, [0]
 
     def compute(group, state):
-        right = state.step + 1000 * (state.rank + 1) * (state.step // RUN_STEPS)
+        right = state.step + amount * (state.rank + 1) * (state.step // RUN_STEPS)
         require(state["own"] == right, f"rank {state.rank} has {state['own']}, not {right}")
         require(state["epoch"] == state.step // RUN_STEPS, "a replicated change was not made once")
         stage.sleep(0.2)
@@ -42,7 +42,8 @@ def run_story(seed: int) -> None:
             timeweave.run(state, compute, apply, state.step + RUN_STEPS, **given)
             if state.rank >= 0:
                 stage.sleep(rest_s * random.random())
-                state["own"] += 1000 * (state.rank + 1)
+                if amount:
+                    state["own"] += amount * (state.rank + 1)
                 state["epoch"] += 1
 
     def start(rank):
@@ -75,7 +76,7 @@ def run_story(seed: int) -> None:
         for _ in range(3):
             make_steps()
             stage.kernel.run(random.random() * (1 + rest_s))
-            strike(random.choice(FAULTS), random.randrange(size), random.choice([0.5, 5, 40]))
+            strike(random.choice(faults), random.randrange(size), random.choice([0.5, 5, 40]))
         make_steps()
 
 

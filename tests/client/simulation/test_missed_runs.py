@@ -7,11 +7,9 @@ import pytest
 
 from tests.client.simulation.planting import nothing
 from tests.client.simulation.programs import staged
-from tests.client.simulation.test_between_runs import Job
+from tests.client.simulation.test_between_runs import OUTDATED, Job
 from timeweave import State, StateError
 from timeweave.model.custody import Stop
-
-OUTDATED = "may have changed since the last run()"
 
 
 def is_open(*values, reason):
@@ -105,9 +103,7 @@ def test_a_drain_in_the_last_evaluation_leaves_rank_0_with_the_model(size):
         assert (0, 5) in job.ends()
 
 
-@pytest.mark.parametrize(
-    "what", ["rate", "own", "rate, own by rank", is_open("own by rank", reason="none can check it")]
-)
+@pytest.mark.parametrize("what", ["rate", "own", "rate, own by rank", "own by rank"])
 def test_a_spare_does_not_make_a_change_again_with_another_value(what):
     def program(job, state, run):
         losses = []
@@ -195,7 +191,7 @@ def test_a_rank_that_raises_with_a_call_open_does_not_hang_a_peer_that_awaits_it
         assert stage.kernel.run(30, lambda: len(applied) == 2)
 
 
-@pytest.mark.xfail(strict=True, reason="two ranks that agree are taken for proof")
+@pytest.mark.xfail(strict=True, reason="nothing shows that the spare's change is right")
 def test_a_spare_may_rightly_make_another_change_than_the_rest():
     def program(job, state, run):
         run(state, job.compute, job.apply, 10)

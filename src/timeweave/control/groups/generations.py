@@ -164,12 +164,19 @@ class Record(msgspec.Struct, frozen=True):
         if stop := max((each.stop for each in told if each.stop), default=None):
             stops.setdefault(self.run - 1, stop)
         return msgspec.structs.replace(
-            self,
+            self.with_changes(joins),
             first_step=max([first_step, *(each.first_step for each in told)]),
-            starts=self.starts.union(*(each.starts for each in told)),
-            written=self.written.union(*(each.written for each in told)),
             is_opening=any(each.is_opening for each in told),
             stops=dict(list(stops.items())[-REMEMBERED_STOPS:]),
+        )
+
+    def with_changes(self, joins: Iterable[Join]) -> Record:
+        """With what these processes' programs have done to the state before this run."""
+        told = [join.custody for join in joins if join.custody]
+        return msgspec.structs.replace(
+            self,
+            starts=self.starts.union(*(each.starts for each in told)),
+            written=self.written.union(*(each.written for each in told)),
         )
 
     def in_next_run(self, came: Sequence[Join]) -> Record:

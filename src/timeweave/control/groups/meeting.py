@@ -58,6 +58,8 @@ class Meeting:
 
     arrivals: dict[str, Asking] = field(default_factory=dict)  # by ticket, oldest first
     signs: dict[str, Asking] = field(default_factory=dict)  # those that are not ready
+    # Each process's last request under `run`, by host and ranks. It outlasts that process.
+    last_words: dict[tuple[str, tuple[int, ...]], Join] = field(default_factory=dict)
     gave_up: set[int] = field(default_factory=set)  # ranks that have withdrawn
     record: Record | None = None
     first: Record | None = None  # a subgroup's generation 0, for as long as it has no record
@@ -125,6 +127,8 @@ class Meeting:
             self.stir()
         arrival = table[join.ticket] = arrival or Asking(join, now, now)
         arrival.join, arrival.last_s = join, now
+        if join.custody and join.custody.starts:
+            self.last_words[join.host, join.ranks] = join
         if not (join.launch_size or self.record or self.first):
             if join.first_members:
                 self.first = first_record(join)

@@ -607,6 +607,9 @@ class Rendezvous:
             outcome = msgspec.structs.replace(
                 outcome, subgroup_steps=steps, counted=again.counted, owed=again.owed
             )
+        if record and not is_new:
+            words = filter(record.has_member, meeting.last_words.values())
+            outcome = outcome.with_changes(join for join in words if join.run == record.run)
         formed = outcome.membership
         self._attendance.note_forming(group)  # before the write, whose answer may be lost
         if await self._write(group, meeting, outcome):
