@@ -2,9 +2,15 @@
 
 from __future__ import annotations
 
+from itertools import takewhile
 from weakref import WeakKeyDictionary, WeakSet
 
 from timeweave.client.state import Fingerprint, State
+from timeweave.model.custody import NOT_HELD
+
+
+def _arrays(state: State) -> set[int]:
+    return {id(part.array) for part in state.parts if part.array.size}
 
 
 class Bystanders:
@@ -16,6 +22,13 @@ class Bystanders:
     def are_changed(self) -> bool:
         """Whether the copies of their shards are outdated."""
         return bool(self._changed)
+
+    def precede(self, running: State) -> bool:
+        """Whether the program still holds a state that it ran before it first ran this one."""
+        return any(
+            state.number != NOT_HELD and not _arrays(state) <= _arrays(running)
+            for state in takewhile(lambda it: it is not running, list(self._seen))
+        )
 
     def note_change(self) -> None:
         """Some process has made one, and may be lost before it can tell of it again."""

@@ -41,8 +41,10 @@ class Idle:
         # A process that finds its launch deserted from the first may be starting it again.
         self._limit_s = max(min(timeout_s, STARTING_S), DESERTED_S) if request.is_spare else inf
         self._deserted_s = inf
+        self.has_seen_the_run = False
 
     def hear(self, answer: Answer) -> None:
+        self.has_seen_the_run |= answer.may_admit
         if self._is_behind and answer.may_admit and not answer.is_opening:
             raise Overtaken
         if answer.replaced and self._on_replaced:

@@ -33,39 +33,43 @@ def _parts(value: tuple | partial | MethodType | FunctionType) -> Iterator[objec
     elif isinstance(value, partial):
         yield from (value.func, *value.args, *value.keywords, *value.keywords.values())
     elif isinstance(value, FunctionType):
-        yield from _named_by(value)
+        yield from named_by(value)
     elif isinstance(value.__func__, FunctionType):
-        yield from _named_by(value.__func__, value.__self__)
+        yield from named_by(value.__func__, value.__self__)
     else:
         yield from (value.__func__, value.__self__)
 
 
-def _named_by(function: FunctionType, *bound: object) -> Iterator[object]:
+def named_by(function: FunctionType, *bound: object) -> Iterator[object]:
     """Its code, its variables, and those of their methods that are the program's own."""
-    names, attributes = _names(function.__code__)
+    names, attributes = names_in(function.__code__)
     values = [*bound, *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
     values += map(function.__globals__.get, sorted(names))
-    for cell in function.__closure__ or ():
-        with suppress(ValueError):  # it has yet to be assigned
-            values.append(cell.cell_contents)
+    values += enclosed(function)
     yield from (function.__code__, *values)
     for value in values:
         for name in sorted({*attributes, "__call__"}.intersection(dir(type(value)))):
             found = inspect.getattr_static(type(value), name, None)
             if isinstance(found, property | staticmethod | classmethod):
                 found = found.fget if isinstance(found, property) else found.__func__
-            if isinstance(found, FunctionType) and not _is_a_librarys(found):
+            if isinstance(found, FunctionType) and not is_a_librarys(found):
                 yield MethodType(found, value)
 
 
-def _is_a_librarys(function: FunctionType) -> bool:
+def enclosed(function: FunctionType) -> Iterator[object]:
+    for cell in function.__closure__ or ():
+        with suppress(ValueError):  # it has yet to be assigned
+            yield cell.cell_contents
+
+
+def is_a_librarys(function: FunctionType) -> bool:
     return function.__code__.co_filename.startswith(LIBRARIES)
 
 
 @lru_cache(1024)
-def _names(code: CodeType) -> tuple[set[str], set[str]]:
+def names_in(code: CodeType) -> tuple[set[str], set[str]]:
     """The globals that it reads, and its other names, with those of the code inside it."""
     reads = {"LOAD_GLOBAL", "LOAD_NAME"}
     names = {each.argval for each in dis.get_instructions(code) if each.opname in reads}
-    inner = [_names(each) for each in code.co_consts if isinstance(each, CodeType)]
+    inner = [names_in(each) for each in code.co_consts if isinstance(each, CodeType)]
     return names.union(*(it[0] for it in inner)), set(code.co_names).union(*(it[1] for it in inner))

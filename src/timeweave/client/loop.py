@@ -14,6 +14,7 @@
 from __future__ import annotations
 
 import dataclasses
+import gc
 import logging
 import os
 import time
@@ -73,6 +74,10 @@ ANNOUNCE_S = 10.0  # for telling the controllers of the end, which may need a ne
 AWAITING = (
     "the job lacks %s, and waits up to %.0f s for a spare, "
     "or for a replacement with TIMEWEAVE_LAUNCH_ID=%s"
+)
+PINNED = (
+    "a drain waits for this run() to end, since the program still holds an earlier State, which a "
+    "spare would not get"
 )
 
 log = logging.getLogger(__name__)
@@ -227,7 +232,8 @@ def custody_of(
         return Custody(wait_s=wait_s)
     held = keeper.held(sorted({keeper.state.number, coming} - {NOT_HELD}))
     beginning = keeper.first_step, tuple(keeper.starts.values()), keeper.state.written
-    return Custody(held, keeper.floor, wait_s, unfit, *beginning, keeper.is_opening)
+    custody = Custody(held, keeper.floor, wait_s, unfit, *beginning, keeper.is_opening)
+    return replace(custody, is_pinned=keeper.bystanders.precede(keeper.state))
 
 
 def meet(group: Group, timeout_s: float) -> None:
@@ -453,6 +459,10 @@ class Loop:
         if state.step == self._steps:
             keeper.compare()
             self._announce_end()
+        elif not self._lacks_ranks and keeper.bystanders.precede(state):
+            gc.collect()  # a state and its keeper refer to each other
+            if group.rank == 0 and keeper.bystanders.precede(state):
+                log.warning(PINNED)
         return False
 
     def _announce_end(self) -> None:

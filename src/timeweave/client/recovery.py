@@ -28,6 +28,7 @@ from xxhash import xxh3_64_intdigest
 
 from timeweave.agent.ipc import MAX_TIMEOUT_S
 from timeweave.client.bystanders import Bystanders
+from timeweave.client.contents import contents
 from timeweave.client.group import Group
 from timeweave.client.likeness import likeness
 from timeweave.client.pending import Pending
@@ -92,6 +93,7 @@ class Keeper(ABC):
         self._unsure_step = 0  # `first_step`, if the processes that are yet to meet have changed it
         self._left_as: Fingerprint = []  # the arrays, as the last run left them
         self._left_code: object = None  # likewise
+        self._left_contents: object = None  # of that code's objects, if the run had `restore`
         self.has_moved = False  # to another rank than it was launched as
         self.is_proven = False  # its state is of the job's kind
         self._is_founder = False  # it began the run, and its arrays are as they were given
@@ -157,9 +159,10 @@ class Keeper(ABC):
         """Whether that has been numbered in place of those shards. All processes call."""
         return False
 
-    def note_arrays(self, as_compared: bool = False) -> None:
+    def note_arrays(self, as_compared: bool, has_restore: bool) -> None:
         """As a run leaves them. One that returns has just compared them."""
         self._left_as, self._left_code = self._fingerprint(as_compared), likeness(self.code)
+        self._left_contents = contents(self.code) if has_restore else None
 
     def _fingerprint(self, as_compared: bool = False) -> Fingerprint:
         return self.state.fingerprint()
@@ -186,6 +189,7 @@ class Keeper(ABC):
             else:
                 self.undo()
                 fingerprint = self._fingerprint()
+        is_alike = is_alike and bool(self._left_contents) and self._left_contents == contents(code)
         if is_changed or not (is_alike or (code, run) == (self.code, self.run)):
             self.first_step = max(self.first_step, state.step + is_changed)
             self.starts.clear()

@@ -2,6 +2,9 @@
 
 from __future__ import annotations
 
+import atexit
+import os
+import sys
 import threading
 import time
 from contextlib import closing, suppress
@@ -13,27 +16,36 @@ from timeweave.client.channel import SIGN_DELAY_S
 from timeweave.client.environment import Identity
 from timeweave.client.joining import GREETING_S, Joiner
 from timeweave.errors import TimeweaveError
+from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import RESTING, Join
 
 LISTEN_S = 3600.0
+EXIT_S = 5.0  # for telling the controllers of it
+LONE_EXIT_S = 0.5  # with no agent, since the whole cluster may have been stopped
 
 
 class Rest:
     """Its agent says so, and spares then wait for a further run. `place` is that of the last."""
 
-    def __init__(self, identity: Identity, place: Join) -> None:
+    def __init__(self, identity: Identity, place: Join, has_ended: bool) -> None:
+        """`has_ended` is whether that run made its last step."""
+        self._has_ended, self._pid = has_ended, os.getpid()
         self._identity, self._place = identity, replace(place, custody=None)
         self._agent: AgentSocket | None = None
         with suppress(TimeweaveError, OSError, EOFError):
             self._agent = AgentSocket(identity.state, identity.host, GREETING_S)
             sign = replace(self._place, group=place.group + RESTING, ready=False)
             self._agent.greet("", GREETING_S, sign)
-        if agent := self._agent:
-            threading.Thread(
-                target=lambda: self._watch(agent), name="timeweave", daemon=True
-            ).start()
+        if self._agent:
+            atexit.register(self._exit)
+            with suppress(RuntimeError):  # Python is shutting down
+                given = (self._agent,)
+                threading.Thread(
+                    target=self._watch, args=given, name="timeweave", daemon=True
+                ).start()
 
     def end(self) -> None:
+        atexit.unregister(self._exit)
         agent, self._agent = self._agent, None
         if agent:
             agent.hang_up()
@@ -45,7 +57,15 @@ class Rest:
                 agent.receive(LISTEN_S)
         time.sleep(SIGN_DELAY_S)  # in which the rest of a host that is being killed ends too
         if self._agent:
+            self._agent = None
             self._tell(replace(self._place, orphaned=True, incarnation=agent.incarnation))
+
+    def _exit(self) -> None:
+        """Only this shows that the program had no further run."""
+        has_failed = hasattr(sys, "last_value") or os.getpid() != self._pid
+        if self._has_ended and not has_failed:
+            notice = replace(self._place, ends=self._place.generation, departure=Departure.FINISHED)
+            self._tell(notice, EXIT_S if self._agent else LONE_EXIT_S)
 
     def _tell(self, notice: Join, timeout_s: float = GREETING_S) -> None:
         with suppress(TimeweaveError, OSError), closing(Joiner(self._identity)) as joiner:

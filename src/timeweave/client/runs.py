@@ -61,7 +61,7 @@ DOUBTFUL = (
     "cannot tell whether this call repeats that run or begins the next: start it again"
 )
 RESTARTED = (
-    "every rank has been started again since an earlier run() ended, so the job's state is lost, "
+    "every rank has been lost since an earlier run() ended, so the job's state is lost, "
     "and nothing shows whether it had finished: if not, start it with a new launch id"
 )
 
@@ -136,7 +136,7 @@ def run(
             if loop:
                 loop.undo()
                 keeper.rest()
-                keeper.note_arrays(as_compared=has_ended)
+                keeper.note_arrays(as_compared=has_ended, has_restore=bool(restore))
 
     def follow(course: Course) -> None:
         """Rules 3, 5 and 6."""
@@ -234,6 +234,7 @@ class Course:
         self._is_behind = False
         self._awaited_in: Group | None = None  # where it was behind
         self._place = self.first  # its ranks, and the generation that it was last in
+        self._idle: Idle | None = None  # of its last wait for a place
         self._group: Group | None = None
         self._keeper: Callable[[], Keeper | None] = lambda: None  # of the last run
         self._keepers: weakref.WeakSet[Keeper] = weakref.WeakSet()  # of all runs
@@ -258,6 +259,12 @@ class Course:
     @property
     def _is_alone(self) -> bool:
         return len(self.first.ranks) == self._identity.size
+
+    @property
+    def _is_late(self) -> bool:
+        """Whether it was started again, and has not seen the job in its last run."""
+        has_seen_it = self._place.generation >= 0 or (self._idle and self._idle.has_seen_the_run)
+        return not (self.first.is_spare or has_seen_it)
 
     @property
     def is_opening(self) -> bool:
@@ -319,10 +326,11 @@ class Course:
         def ask() -> Join:
             custody = loops.custody_of(keeper, since_s, timeout_s)
             custody = replace(custody, stop=self.stops.get(self.run - 1), written=state.written)
+            custody = replace(custody, is_pinned=self._bystanders.precede(state))
             return replace(asked, custody=custody)
 
         try:
-            idle = Idle(request, timeout_s, is_behind=self._is_behind)
+            idle = self._idle = Idle(request, timeout_s, is_behind=self._is_behind)
             self._group = loops.enter(identity, request, timeout_s, idle, ask)
         except loops.Forgotten:
             if self._is_behind:
@@ -374,7 +382,7 @@ class Course:
     def finish(self, has_taken_part: bool) -> None:
         self.run += 1
         if has_taken_part:
-            self._rest()
+            self._rest(has_ended=True)
         else:
             for keeper in self._keepers:
                 keeper.is_stale = True
@@ -421,12 +429,14 @@ class Course:
                 seen_s = now_s if answer.resting or not answer.noted else seen_s
                 rest_s = longest_rest_s(self._place, self.run, timeout_s)
                 if now_s > min(seen_s + UNSEEN_S, answered_s + UNANSWERED_S, start_s + rest_s):
+                    if answer.unfinished and self._is_late:
+                        raise StateError(RESTARTED) from None
                     return None
                 time.sleep(ASK_EVERY_S)
 
-    def _rest(self) -> None:
+    def _rest(self, has_ended: bool = False) -> None:
         if not self._is_alone:
-            self._resting = Rest(self._identity, self._place)
+            self._resting = Rest(self._identity, self._place, has_ended)
 
     def _stop_resting(self) -> None:
         if self._resting:

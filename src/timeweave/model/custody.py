@@ -58,3 +58,4 @@ class Custody(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     written: frozenset[Write] = frozenset()  # to its state, since a run of another began
     is_opening: bool = False  # its shards are from the run before, and this one has made no step
     stop: Stop | None = None  # of the run before
+    is_pinned: bool = False  # it holds another state too, which a drain would not hand over

@@ -214,6 +214,7 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     run: int = 0  # that the launch is in
     begins_run: bool = False  # the admission is to a later run's first generation
     restarted: bool = False  # since its run ended, every member's process has been started again
+    unfinished: bool = False  # no member is known to live, or to have reached its program's end
     resting: bool = False  # some members are alive between two runs
     floor: Number = NOT_HELD  # in an admission, these two as in `Custody`
     first_step: int = 0

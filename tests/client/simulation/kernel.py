@@ -33,6 +33,7 @@ class Process:
         self.kernel, self.pid = kernel, len(kernel.processes) + 1
         self.stopped, self.dead, self.backlog, self.sockets = 0, False, [], []
         self.threads: dict[greenlet, str] = {}  # with the module that each runs
+        self.at_exit: dict[object, greenlet] = {}  # each runs once that thread has returned
         self.context = contextvars.Context()
         self.context.run(OWNER.set, self)
         kernel.processes.append(self)
@@ -41,7 +42,12 @@ class Process:
         return self.kernel.loop.call_later(delay_s, action, *arguments, context=self.context.copy())
 
     def spawn(self, work, *arguments) -> greenlet:
-        thread = greenlet(lambda: work(*arguments), self.kernel.hub)
+        def run() -> None:
+            work(*arguments)
+            for handler in [it for it, its in self.at_exit.items() if its is thread]:
+                handler()
+
+        thread = greenlet(run, self.kernel.hub)
         thread.gr_context = self.context.copy()
         self.threads[thread] = getattr(work, "__module__", "")
         self.kernel.threads.append(thread)
@@ -296,6 +302,10 @@ def _stand_ins(kernel: Kernel) -> dict[str, object]:
     return {
         "time": SimpleNamespace(monotonic=kernel.now, sleep=kernel.block),
         "SimpleQueue": SimpleQueue,
+        "atexit": SimpleNamespace(
+            register=lambda handler: OWNER.get().at_exit.update({handler: getcurrent()}),
+            unregister=lambda handler: OWNER.get().at_exit.pop(handler, None),
+        ),
         "threading": SimpleNamespace(
             Thread=Thread,
             Lock=Lock,

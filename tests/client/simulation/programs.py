@@ -46,7 +46,8 @@ class Program(Script):
 
 class Stage:
     def __init__(self, cluster: Cluster) -> None:
-        self.cluster, self.kernel, self.sleep = cluster, cluster.kernel, cluster.kernel.block
+        self.cluster, self.kernel = cluster, cluster.kernel
+        self.sleep = cluster.kernel.block.__call__  # hides its clock from `run`, as time.sleep does
         self._launch_ids = (f"id {number}" for number in count())
 
     def launch(self, work, hosts, timeout_s: float = 60.0, **options) -> list[Program]:

@@ -60,6 +60,11 @@ class Job:
         self.stage.cluster.agents[f"h{rank}"].freeze()
         self.scripts.pop(rank).freeze()
 
+    def pause(self, rank, for_s):
+        for each in self.scripts[rank], self.stage.cluster.agents[f"h{rank}"]:
+            each.freeze()
+            self.stage.cluster.world.after(for_s, each.thaw)
+
     def restart(self, *ranks):
         for rank in ranks:
             self.scripts[rank].die()
@@ -191,6 +196,23 @@ def test_a_job_whose_hosts_all_restart_between_two_runs_goes_on_or_fails():
         assert not all(isinstance(end, timeweave.JobEnded) for end in job.ends())
 
 
+@pytest.mark.parametrize("die_together", [False, True])
+def test_none_of_them_is_told_that_it_has_finished_if_they_return_in_turn(die_together):
+    def program(job, state, run):
+        for steps in 10, 20:
+            run(state, job.compute, job.apply, steps)
+            stage.sleep(60)
+
+    with staged(4) as stage:
+        (job := Job(stage, program)).reach(10)
+        for rank in range(3 * die_together):
+            job.scripts[rank].die()
+        for rank in range(3):
+            job.restart(rank)
+            stage.kernel.run(6)
+        assert all(isinstance(end, StateError) for end in job.ends()[:3])
+
+
 @UNPROVEN
 def test_a_random_story_of_short_runs_makes_every_change_once():
     for seed in range(4):
@@ -289,8 +311,10 @@ def test_a_change_that_a_rank_missed_during_another_states_run_is_not_dropped(fa
         job.kill(1) if fault == "kill" else stage.cluster.drained.add("h1")
         if part == "rate":
             assert job.shards() == [505] * 3
+        elif fault == "drain":
+            assert job.shards() == [109] * 3
         else:
-            assert "may have changed since the last run()" in str(job.ends()[0])
+            assert OUTDATED in str(job.ends()[0])
 
 
 @pytest.mark.parametrize("shape", ["epochs", "tries"])
@@ -464,6 +488,42 @@ def test_functions_are_judged_by_their_source_and_variables(is_made_anew, amount
 
     with staged(2) as stage:
         assert Saving(stage, program).outcome(22) == {outcome}
+
+
+def test_a_change_inside_an_object_is_not_skipped_by_an_earlier_runs_checkpoint():
+    def program(job, state, run):
+        def apply(state, _):
+            if state.step == 3:
+                job.save(state)
+            state["own"] += settings["amount"]
+            job.step = state.step
+
+        settings = {}
+        for settings["amount"], steps in (7, 10), (8, 30):
+            run(state, job.compute, apply, steps)
+
+    with staged(2) as stage:
+        assert Saving(stage, program).outcome(12) == {"refused"}
+
+
+@pytest.mark.parametrize("ranks", [(0,), (0, 1)], ids=str)
+def test_another_try_of_the_same_call_keeps_its_checkpoints(ranks):
+    def program(job, state, run):
+        def compute(group, state):
+            job.compute(group, state)
+            if state.step == 3:
+                job.save(state)
+            if state.step == 5 and state.rank in failing:
+                failing.remove(state.rank)
+                raise OSError
+
+        while True:
+            with suppress(OSError):
+                return run(state, compute, job.apply, 30)
+
+    with staged(2) as stage:
+        failing = set(ranks)
+        assert Saving(stage, program).outcome(12) == {30}
 
 
 def test_a_change_after_an_error_of_the_librarys_outdates_a_checkpoint_too():

@@ -1,6 +1,5 @@
 """A shard that a spare has brought from one run to the next counts only on evidence."""
 
-import numpy as np
 import pytest
 
 from tests.client.simulation.planting import nothing
@@ -48,9 +47,7 @@ def test_a_change_that_none_can_check_is_refused(fault):
 def test_the_job_then_waits_for_a_holder_that_may_live(for_s):
     with staged(4) as stage:
         (job := Job(stage, with_a_variable(by_rank))).reach(10)
-        for each in job.scripts[1], stage.cluster.agents["h1"]:
-            each.freeze()
-            stage.cluster.world.after(for_s, each.thaw)
+        job.pause(1, for_s)
         assert job.shards() == [25, 36, 47]
 
 

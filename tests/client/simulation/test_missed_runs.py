@@ -12,10 +12,6 @@ from timeweave import State, StateError
 from timeweave.model.custody import Stop
 
 
-def is_open(*values, reason):
-    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, reason=reason))
-
-
 @pytest.mark.parametrize("rest_s", [1, 15])
 @pytest.mark.parametrize("has_steps", [False, True])
 def test_a_repeated_call_does_not_enter_the_next_phase(has_steps, rest_s):
@@ -44,8 +40,9 @@ def test_a_repeated_call_does_not_enter_the_next_phase(has_steps, rest_s):
 
 
 @pytest.mark.parametrize("ranks", [(1,), (0, 1, 2)], ids=str)
-def test_a_change_that_a_drained_rank_missed_is_not_dropped(ranks):
-    def program(job, _, run):
+@pytest.mark.parametrize("fault", ["drain", "pause"])
+def test_a_change_that_a_rank_may_miss_in_an_evaluation_is_not_dropped(fault, ranks):
+    def program(job, shown, run):
         state = State(sharded={"rate": np.ones(1, int), "own": np.zeros(1, int)})
         run(state, job.compute, job.apply, 5)
         if len(ranks) > 1:
@@ -55,11 +52,17 @@ def test_a_change_that_a_drained_rank_missed_is_not_dropped(ranks):
             state["rate"] = 100
         stage.sleep(8 * (scores.rank == 0))
         run(state, job.compute, job.apply, 10)
+        shown.rank, shown["own"] = state.rank, state["own"]
 
     with staged(4) as stage:
         (job := Job(stage, program)).reach(5)
-        stage.cluster.drained.add("h1")
-        assert OUTDATED in str(job.ends()[0])
+        if fault == "drain":
+            stage.cluster.drained.add("h1")
+            first = 5 * (len(ranks) == 1)
+            assert job.shards() == [first + (500 if it in ranks else 5) for it in range(3)]
+        else:
+            job.pause(1, 30)
+            assert OUTDATED in str(job.ends()[0])
 
 
 def killed_in_an_evaluation(stage, change):
@@ -91,7 +94,7 @@ def test_a_look_at_the_rank_before_an_evaluation_does_not_end_it():
         assert killed_in_an_evaluation(stage, lambda state, _: state.rank).shards() == [30] * 3
 
 
-@pytest.mark.parametrize("size", [2, is_open(3, reason="only the running state is handed over")])
+@pytest.mark.parametrize("size", [2, 3])
 def test_a_drain_in_the_last_evaluation_leaves_rank_0_with_the_model(size):
     def program(job, state, run):
         run(state, job.compute, job.apply, 5)
@@ -101,6 +104,40 @@ def test_a_drain_in_the_last_evaluation_leaves_rank_0_with_the_model(size):
         (job := Job(stage, program, size)).reach(5)
         stage.cluster.drained.add("h0")
         assert (0, 5) in job.ends()
+
+
+@pytest.mark.parametrize("other", ["dropped", "later"])
+def test_a_drain_does_not_wait_for_every_other_state(other):
+    def program(job, state, run):
+        def compute(group, state):
+            hosts.append(group.hosts)
+            job.compute(group, state)
+
+        if other == "later":
+            run(state, job.compute, job.apply, 2)
+        run(scores := State({"score": np.zeros(1)}), job.compute, nothing, 2)
+        if other == "dropped":
+            del scores
+        run(state, compute, job.apply, 30)
+
+    with staged(4) as stage:
+        hosts = []
+        (job := Job(stage, program)).reach(3)
+        stage.cluster.drained.add("h0")
+        assert job.shards() == [30] * 3 and "h0" not in hosts[-1]
+
+
+@pytest.mark.xfail(strict=True, reason="only the running state is handed over")
+def test_a_drain_in_the_last_training_leaves_rank_0_with_the_scores():
+    def program(job, scores, run):
+        run(state := State(), job.compute, nothing, 2)
+        run(scores, job.compute, job.apply, 2)
+        run(state, job.compute, nothing, 30)
+
+    with staged(3) as stage:
+        (job := Job(stage, program, 3)).reach(2)
+        stage.cluster.drained.add("h0")
+        assert (0, 2) in job.ends()
 
 
 @pytest.mark.parametrize("what", ["rate", "own", "rate, own by rank", "own by rank"])

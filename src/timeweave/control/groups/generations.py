@@ -98,7 +98,8 @@ class Record(msgspec.Struct, frozen=True):
     launch_id: str = ""  # empty in a subgroup's record, and in those of earlier releases
     first_generation: int = 0  # of the present launch
     ended: int | None = None  # the generation in which its run finished, as its program counts
-    earlier: dict[str, int | None] = {}  # the same for earlier launches, by id
+    is_finished: bool = False  # a member has since reached its program's end
+    earlier: dict[str, int | None] = {}  # `ended` for earlier launches, by id
     epoch: str = ""  # in which a launch's record is known to be current; see `restores`
     current_since: int = 0  # the first generation whose subgroups are current too
     vacant: tuple[Place, ...] = ()  # in a launch with spares: the places that lack ranks
@@ -187,6 +188,7 @@ class Record(msgspec.Struct, frozen=True):
             run=self.run + 1,
             run_generation=generation + 1,
             ended=None,
+            is_finished=False,
             floor=NOT_HELD,  # since it may have another state, of which its members will tell
             strays=(),
             starts=frozenset(),
@@ -454,6 +456,7 @@ def _reform(
     everybody = [*serving, *outsiders]  # whose calls fail until enough of them reach each other
     # Arrays that a run has just been given are not yet reported, and would go with their host.
     may_drain = not custodian.has_state or newest(members) != NOT_HELD
+    may_drain &= not any(join.custody and join.custody.is_pinned for join in members)
 
     def line_ups(left_out: Collection[str]) -> Iterator[list[Join]]:
         staying = [join for join in members if join.host not in left_out]

@@ -399,11 +399,13 @@ class Rendezvous:
         plain = self._meetings.get(f"{join.group.rpartition(':')[0]}:0")
         first = next(iter(plain.arrivals.values()), None) if plain else None
         is_called = bool(first and first.join.launch_size == join.launch_size + join.spares)
+        is_resting = self._attendance.is_resting(record)
         return Answer(
             noted=True,
             run=record.run,
             running=record.ended is None,
-            resting=self._attendance.is_resting(record) and not is_called,
+            resting=is_resting and not is_called,
+            unfinished=not (is_resting or record.is_finished),
             restarted=self._attendance.have_restarted(record, join),
             is_opening=record.is_opening,
             stops=record.stops,
@@ -414,8 +416,13 @@ class Rendezvous:
         async with self._attending(join.group) as meeting:
             if not (record := meeting.record) or join.generation < 0 or not record.is_own(join):
                 return None
-            if record.ended is None and join.run == record.run:
-                record = msgspec.structs.replace(record, ended=join.ends)
+            told = record
+            if join.departure == Departure.FINISHED:
+                told = msgspec.structs.replace(record, is_finished=record.ended is not None)
+            elif record.ended is None:
+                told = msgspec.structs.replace(record, ended=join.ends)
+            if told != record and join.run == record.run:
+                record = told
                 if not await self._write(join.group, meeting, record):
                     raise Unavailable("the group's record has changed")
             return record.ended
