@@ -6,10 +6,10 @@ Found by a tester, a model that had written none of the code.
 
 **Cause.** A copy counted unless a survivor had changed the same section.
 
-**Fix.** The spare makes the change again: its earlier `run` returns with the lost rank's state. Where that cannot be done, a copy counts only if no process has touched the state, and otherwise `run` raises.
+**Fix.** The spare makes the change again: its earlier `run` returns with the lost rank's state. The result [counts only on evidence](spare-redoes-change-with-other-value.md). Where that cannot be done, a copy counts only if no process has touched the state, and otherwise `run` raises.
 
 Two other ways lost. Dropping all copies would end the job at every death between runs. Announcing each write first would miss a host that dies just before it writes.
 
 The cost: such a recovery takes one more reform, and the program's own time between the runs. A job that reads its state after an exception, or beside a run of another state, and loses a host there, now fails even if it changed nothing.
 
-**Test.** `test_the_process_that_takes_a_rank_there_makes_its_changes_once` in `tests/client/simulation/test_between_runs.py`.
+**Test.** `tests/client/simulation/test_heirs.py`.

@@ -6,6 +6,6 @@ Found by a tester, a model that had written none of the code.
 
 **Cause.** `Keeper.reopen` used `==`.
 
-**Fix.** It compares their source, and the values of the variables that they name. A change inside an object is still not seen.
+**Fix.** It compares their source, and the values of the variables that they name. A change inside an object needed [a further fix](checkpoint-skips-change-inside-object.md).
 
 **Test.** `test_functions_are_judged_by_their_source_and_variables` in `tests/client/simulation/test_between_runs.py`.

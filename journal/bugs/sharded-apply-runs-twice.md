@@ -10,8 +10,10 @@ Found by a tester, a model that had written none of the code.
 
 Two ways were later tried in simulation: holding `apply` until the copy exists, and a second commit that confirms the new shard's copy. Each still repeated the step.
 
-No protocol can make the lost rank's `apply` run only once. The survivors see the same whether its host died just before `apply`, or just after it and before sending a byte. In the first case `apply` must run for that shard, so it runs again in the second. Only the survivors' repeat could be spared. Copying the update would do that, but would give a wrong shard wherever `apply` reads what `compute` left in a variable.
+No protocol can make the lost rank's `apply` run only once. The survivors see the same whether its host died just before `apply`, or just after it and before sending a byte. In the first case `apply` must run for that shard, so it runs again in the second.
 
-The test counts a survivor's repeats, which that proof does not cover. A tester, a model, named three ways that are yet to be tried, all of which a program must ask for: replaying the last step's messages to the spare, copying the update, and a hook that runs once a step cannot be undone.
+Nor can the survivors be spared, whose repeats the test counts. Some rank is the first to begin a step's `apply`. Let another die at that moment. Its new shard never existed, and the inputs of its `apply` died with it, since they are any objects and variables that `compute` left. So only a new `compute` can lead to that shard, and it may draw other random numbers than those whose results the first rank has applied. A state with shards from both tries is one that no undisturbed run could reach: a token may be in two shards, or in none. So the first rank must undo its try and apply the new one, or the job must end.
+
+That leaves ways in which a program promises more, which would be new features. A tester, a model, named three: replaying the last step's messages to the spare, copying the update, and a hook that runs once a step cannot be undone.
 
 **Test.** `test_no_step_of_a_sharded_job_is_applied_twice` in `tests/client/simulation/test_custody.py`.

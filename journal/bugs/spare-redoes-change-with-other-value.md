@@ -6,6 +6,12 @@ Found by a tester, a model that had written none of the code.
 
 **Cause.** The spare has made no step, and its change was trusted.
 
-**Fix.** Partial. Its replicated arrays yield to the survivors'. `run` raises if those differed and a shard was changed too, or if two or more survivors all made one change and the spare another. A change that differs by rank cannot be checked, and is open. Undoing the replay would end every job that loses a host between runs after a look at its state.
+**Fix.** A spare's shard counts only on evidence, which `client/heirs.py` lists: the lost rank's own digest, a replica, or that no process wrote to those arrays. The controllers now keep what a rank told them though it dies before the reform. With no evidence the job waits for a holder that may live, and then raises `StateError`. So that a crash of its agent does not get a busy holder taken for dead, a process now watches its agent between runs.
 
-**Test.** `test_a_spare_does_not_make_a_change_again_with_another_value` in `tests/client/simulation/test_missed_runs.py`.
+The first fix compared the spare's change with the survivors'. It passed wrong changes that differ by rank, and refused right ones.
+
+**Cost.** A job that changes shards with no replicas between runs ends if a rank dies there. Six tests demand that it go on, five of which passed before. They are kept as they were, and are expected to fail. No rule can pass them and be right: if a rank dies before its change, a program whose spare would go wrong looks to every living process like one whose spare would not.
+
+**Open.** For the same reason, a change that only the lost rank would make looks like no change. Refusing that would end every sharded job that loses a host between runs. After another `State`'s run the spare has no rank between the runs, so there any change to one shard is of that kind. `test_a_change_that_only_the_lost_rank_knew_of_is_not_dropped` shows both.
+
+**Test.** `tests/client/simulation/test_heirs.py`, and `test_a_spare_does_not_make_a_change_again_with_another_value` in `tests/client/simulation/test_missed_runs.py`.

@@ -18,7 +18,7 @@ LIBRARIES = tuple(map(sysconfig.get_path, ("stdlib", "purelib", "platlib")))
 def likeness(value: object, depth: int = DEPTH) -> object:
     """Equal for functions with one source whose variables hold the same numbers, words and objects.
 
-    It keeps none of those objects alive, and does not look inside them.
+    It keeps none of those objects alive, and does not look inside them: see `contents`.
     """
     if isinstance(value, Number | str | CodeType):
         return value

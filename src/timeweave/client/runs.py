@@ -61,7 +61,7 @@ DOUBTFUL = (
     "cannot tell whether this call repeats that run or begins the next: start it again"
 )
 RESTARTED = (
-    "every rank has been lost since an earlier run() ended, so the job's state is lost, "
+    "every rank has gone since an earlier run() ended, so the job's state is lost, "
     "and nothing shows whether it had finished: if not, start it with a new launch id"
 )
 

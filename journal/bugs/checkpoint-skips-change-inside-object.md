@@ -1,0 +1,17 @@
+# A checkpoint skipped a change inside an object
+
+Found by a model, by reading the fix of [an earlier bug](runs-compare-function-objects.md).
+
+**How it showed.** A program set `settings["amount"]` between two runs, and then lost its state. The first run's steps were made again with the new amount, and the job ended with 237 for 230.
+
+**Cause.** Objects that the functions name were compared by identity.
+
+**Fix.** `client/contents.py` looks inside them as a run with `restore` ends, and again as the next begins. What is too large to look at counts as changed.
+
+Refusing every checkpoint of an earlier run would need no look. It would also end a plain loop of epochs that loses a shard before its epoch's first checkpoint, such as the job of `tests/promises/paired.py`.
+
+**Cost.** Two looks for each such run, of up to 262,144 values and 1 GiB. A harmless change, such as clearing a list of losses, also outdates earlier checkpoints.
+
+**Open.** Files, and the private fields of an installed package's objects, are not seen.
+
+**Test.** `test_a_change_inside_an_object_is_not_skipped_by_an_earlier_runs_checkpoint` in `tests/client/simulation/test_between_runs.py`, and `tests/client/test_likeness.py`.
