@@ -296,7 +296,8 @@ class Keeper(ABC):
     def _search(self, restore: Restore | None) -> None:
         """Rule 3. Numbers the arrays of those who hold what is to be gone on from."""
         group, state = self.group, self.state
-        if self._found is None:
+        if any(share_flag(group, self._found is None)):  # all or none, since it may make calls
+            self._found = None
             self.keep()
             self._found = load(state, restore)
         first = max(self.first_step, self._unsure_step * self.is_touched)

@@ -381,3 +381,21 @@ def test_apply_waits_for_the_callbacks_of_its_steps_calls():
         applied = []
         stage.results([Script(stage.cluster, lambda rank=rank: main(rank)) for rank in range(2)])
         assert len(applied) == 6
+
+
+def test_all_ranks_call_restore_again_if_one_is_lost_in_it():
+    def main(rank):
+        def restore(_):
+            calls.append(rank)
+            stage.sleep(10 * (rank == 1))
+            return 4
+
+        given = keywords(stage.cluster, rank, 4, rank) | {"spares": 1, "restore": restore}
+        timeweave.run(State(), lambda *_: None, lambda *_: None, 6, **given)
+
+    with staged(4) as stage:
+        calls = []
+        scripts = [Script(stage.cluster, lambda rank=rank: main(rank)) for rank in range(4)]
+        assert stage.kernel.run(30, lambda: len(calls) == 3)
+        stage.kill(1, scripts.pop(1))
+        assert stage.results(scripts) == [None] * 3 and sorted(calls[3:]) == [0, 2, 3]
