@@ -35,7 +35,7 @@ S is `silence_s`. Several arguments use one fact: until a host is heard again, a
 | L20 | b5267f0a | A job that has reformed since a backup cannot reform after its restore | Impossible for a part of the job, else open | The silent ranks may have gone on in a generation that the backup lacks, so letting the rest go on could run the job twice. If every rank comes, that cannot be so: `test_a_job_that_has_reformed_since_the_backup_reforms_with_every_rank` |
 | L21 | b5594f3f | Delete `origin` after every rollback | Restored, but for one case | Nothing is deleted now: `tests/control/test_snapshots.py`. Open: `test_a_launch_goes_on_once_though_its_hosts_caches_are_rolled_back_too` |
 | L22 | 74fe8a15 | A restore empties every `--data`, and not only the others' | No loss | The last folder was always to be replaced by the backup. The old words let a copy mix with a crash's files |
-| L23 | 8df83e2f | A lone controller cannot tell a foreign or old store. Revoke again after a restore. Growing voids grants | Partly restored; impossible; no loss | A foreign store is refused, unless 0.5.0 wrote it and so left no mark: `test_a_lone_controller_takes_another_clusters_data_only_if_told_to`. An old store of its own has the same bytes as a backup, which it must take. Revocations outlast a restore, except in `test_a_revocation_outlasts_a_snapshot_that_only_a_silent_host_could_tell_of`. Growing had always made a new secret |
+| L23 | 8df83e2f | A lone controller cannot tell a foreign or old store. Revoke again after a restore. Growing voids grants | Partly restored; impossible; no loss | A foreign store is refused, unless 0.5.0 wrote it and so left no mark: `test_a_lone_controller_takes_another_clusters_data_only_if_told_to`. An old store of its own has the same bytes as a backup, which it must take. Revocations outlast a restore, except in `test_a_revocation_outlasts_the_loss_of_every_reason_to_wait_for_its_host`. Growing had always made a new secret |
 | L24 | d7f553db | A closed subgroup's messages may be dropped | Restored | `test_a_parents_reform_hands_over_what_is_left_in_a_closed_subgroup` |
 | L25 | e64b9f59 | Keep the buffers of messages and collectives apart. The largest side goes on only if it has half of the group | Restored; impossible | They may share a buffer: `tests/client/simulation/test_buffers.py`. A step may have returned on the missing majority while a smaller side knows nothing of its verdict, so that side cannot go on unasked. `min_size` asks for it |
 | L26 | 907f8e36 | Once the program meets an exit's error, all of its messages fail | Open | `test_a_message_to_a_live_rank_follows_the_error_of_an_exit`. A fix must still tell the ranks that wait for a program which has given up |

@@ -20,3 +20,6 @@ The two sides never run at once, since the rollback ends A's ranks. What is wron
 **Test.** `test_a_cache_that_was_put_back_from_a_copy_vouches_for_nothing`. `test_a_launch_goes_on_once_though_its_hosts_caches_are_rolled_back_too` shows the rest, and is expected to fail.
 
 **Cost.** Moving a cache or changing its owner counts as losing it, if all controllers restart meanwhile.
+
+**Given up.** A second model checked the argument, and weighed a tie-break by which only the half with the lowest rank may go on. It would pass the test, but the loss of that half would then end a job with no rollback at all.
+It also leaves the same two histories for `min_size` and for replacements. Only a witness that no snapshot reaches can tell them apart.

@@ -9,3 +9,6 @@ Found by a tester, which is a model. The cluster's folder was read-only. The con
 **Test.** `test_a_disk_that_was_moved_or_given_a_new_owner_is_not_outranked_for_that`.
 
 **Left.** The earlier fix dropped a test that most disks outvote one of an earlier restore with no note. It is back as `test_with_no_notes_most_disks_outvote_one_of_an_earlier_restore`, and is expected to fail: trusting the dates loses data when a clock was wrong.
+
+**Given up.** Two disks of the later restore beside one of the earlier hold just what two of the earlier beside one of the later hold, if a clock was set back between the restores.
+Neither restore saw the other, and a read-only folder notes neither. The second is the history that lost a job here, so no rule that reads only the disks may choose.

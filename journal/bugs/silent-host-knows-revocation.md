@@ -16,3 +16,13 @@ unless a new cluster waits for all of its hosts.
 **Test.** `test_a_revocation_holds_though_only_a_silent_host_remembers_it` and `test_a_grant_from_after_the_restore_waits_for_no_host`. `test_a_revocation_outlasts_a_snapshot_that_only_a_silent_host_could_tell_of` shows the rest, and is expected to fail.
 
 **Cost.** After a restore, one dead host holds up all older grants until it is drained. The error names it. Running ranks do not wait, and neither does the cluster's own folder.
+
+**Later: a read-only folder always waits.** The refusal above was chosen after all where the folder takes no notes, since a wait that a drain ends is better than letting someone in.
+Every start of all controllers then waits as a restore does. The last test above passes.
+
+**Its cost.** With a read-only folder, as in the shipped unit and pods, a dead host and a start of all controllers, or of a lone one, hold up older grants' launches, spares and replacements until that host is drained.
+
+**Given up.** `test_a_revocation_outlasts_the_loss_of_every_reason_to_wait_for_its_host` shows both, and is expected to fail.
+
+- The store has never seen the host that knows, or has it as drained. All that the controllers can read is then as in a new cluster with a host that has no agent yet. The failed try above shows what refusing does to those.
+- A writable folder is rolled back with the store. The same wait would close this, but then no way of running a lone controller could replace a rank after the loss of its host and a restart. That was weighed, and not tried.

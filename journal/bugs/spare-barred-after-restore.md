@@ -12,3 +12,6 @@ Found by a tester, which is a model. The job used a grant, and its next loss end
 
 **The spares' exemption is undone.** Another tester showed that cost: a revoked spare was given a job's state. That is worse than a wait which a drain ends.
 The first test is now `test_a_good_spare_does_not_wait`, which is expected to fail, beside `test_a_spare_waits_while_only_a_silent_host_knows_of_its_revocation`.
+
+**Given up.** Let the silent host know of this spare's revocation in one history, and not in another. The store, the folder, the grant and every message are the same in both.
+So a rule that admits the good spare admits the revoked one. A new grant, or a drain, is the operator's word on which it is.

@@ -215,7 +215,6 @@ def test_grants_wait_for_no_host_that_has_been_drained(tmp_path, short_hearing):
         assert (admits(lost.bob), admits(lost.ann)) == (False, True)
 
 
-@pytest.mark.xfail(reason="all is as after a restart with one dead host", strict=True)
 def test_a_revocation_outlasts_a_snapshot_that_only_a_silent_host_could_tell_of(
     tmp_path, short_hearing, monkeypatch
 ):
@@ -224,6 +223,23 @@ def test_a_revocation_outlasts_a_snapshot_that_only_a_silent_host_could_tell_of(
     with lost.service.running():
         lost.beat(1, 2)
         assert not lost.admits_bob()
+        lost.beat(0)
+        assert (admits(lost.bob), admits(lost.ann)) == (False, True)
+
+
+@pytest.mark.xfail(reason="nothing tells it from a plain start", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("has_backup", [False, True], ids=["host never seen", "note rolled back"])
+def test_a_revocation_outlasts_the_loss_of_every_reason_to_wait_for_its_host(
+    tmp_path, short_hearing, monkeypatch, has_backup
+):
+    monkeypatch.setattr("timeweave.control.storage.origin.Origin.is_original", is_original)
+    lost = Revoked(tmp_path, [0], has_backup)
+    if has_backup:
+        (lost.service.state.path / REVOCATIONS).rmdir()
+    with lost.service.running():
+        lost.beat(1, 2)
+        with contextlib.suppress(Unavailable):
+            assert not admits(lost.bob, timeout_s=20)
 
 
 def test_what_a_command_writes_to_a_folder_is_synced_with_its_name(tmp_path, monkeypatch):

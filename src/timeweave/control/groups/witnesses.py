@@ -10,7 +10,8 @@ controllers start, every agent testifies to what it remembers:
    without the rest. Under `run` those outside the launch count too, as its replacements, until the
    launch has been seen to work or has gone on.
 4. Grants wait until every host has had its chance. After a restore, or on empty disks, older ones
-   wait for every host that has had an agent, unless it is drained.
+   wait for every host that has had an agent, unless it is drained. So they do in every era if the
+   cluster's folder takes no notes, since one silent host may be all that knows of a snapshot.
 5. Rule 3 needs half of a generation to know of a later one. So a group that has shrunk does not
    shrink again before then.
 """
@@ -56,7 +57,7 @@ class _Hearing(msgspec.Struct):
     since: dict[int, int] = {}  # by a launch's hash: the first to doubt it, if an earlier one
     awaited: set[str] = set()  # unheard hosts that should have something to remember
     forgot: dict[str, int] = {}  # by host: the last hearing at which it remembered nothing
-    is_restored: bool = False  # and some host has yet to tell of its revocations
+    is_restored: bool = False  # or may be, and some host has yet to tell of its revocations
     marks: dict[str, int] = {}  # by host, a revision that it has shown that it knows
 
     def followed(self, era: Era, launches: Iterable[int], agents: Iterable[str]) -> _Hearing:
@@ -113,6 +114,7 @@ class Witnesses:
         if (eras := self._position.lineage) and self._hearing.era != eras[-1].token:
             groups = (entry.key.removeprefix(PREFIX) for entry in await self._store.scan(PREFIX))
             self._hearing = self._hearing.followed(eras[-1], map(_key, groups), self._agents())
+            self._hearing.is_restored |= not self._has_notes
             self._save()
         self._began_s = time.monotonic()
 
@@ -193,7 +195,7 @@ class Witnesses:
             if time.monotonic() > due_s:
                 why, advice = "no agent has been heard since the controllers started", "start one"
                 if self._hearing.is_restored and (who := shorten(compress(self._awaited()))):
-                    why = f"the controllers have not heard {who} since a restore"
+                    why = f"the controllers have not heard {who} since a restore or a start"
                     advice = "start those agents, or drain those hosts"
                 doubt = "so they cannot tell whether this grant has been revoked"
                 raise Unavailable(f"{why}, {doubt}: {advice}")
