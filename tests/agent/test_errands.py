@@ -1,13 +1,17 @@
 """An agent's errands, against a stand-in for the controllers."""
 
 import asyncio
+import contextlib
 from types import SimpleNamespace
 
 import msgspec
+import pytest
 
 from timeweave.agent.errands import Errands
+from timeweave.control.groups.telemetry import Telemetry
 from timeweave.errors import Unavailable
 from timeweave.model.membership import Member, Membership
+from timeweave.protocol.telemetry.recent import Recent
 from timeweave.remote import messages
 from timeweave.remote.messages import GroupOrders, GroupReport, Heard, LinkReport, News, PlanKey
 from timeweave.remote.telemetry import HeartbeatAnswer
@@ -119,3 +123,25 @@ def test_another_topology_is_fetched_though_a_restore_has_used_its_revision_agai
         await asyncio.wait_for(refreshed.wait(), 3)
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize("arrives", [False, True], ids=["request lost", "answer lost"])
+def test_each_step_counts_once_in_the_metrics_though_heartbeats_fail(arrives):
+    async def call(kind, beat, into, timeout_s):
+        if arrives or now[0] not in failing:
+            leader.hear(beat)
+        if now[0] in failing:
+            raise Unavailable("no answer")
+
+    async def run():
+        errands = errands_calling(None)
+        site = SimpleNamespace(world=SimpleNamespace(now=lambda: now[0]), recent=Recent())
+        errands.node.site, errands.node.groups, errands._line = site, {}, SimpleNamespace(call=call)
+        for now[0] in range(1, 7):
+            site.recent.meter.time_step("job", "barrier", 0.1, 0.1)
+            with contextlib.suppress(Unavailable):
+                await errands._send_heartbeat()
+
+    leader, now, failing = Telemetry(), [0], (2, 3)
+    asyncio.run(run())
+    assert sum(leader.totals.jobs["job"].steps["barrier"].counts.values()) == 6

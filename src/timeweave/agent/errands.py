@@ -306,7 +306,12 @@ class Errands:
         counters.lost_share = self._packet_loss.take()
         beat = Heartbeat(self._registration, counters, now_s, *details, self.holdings())
         self._witness.fill_in(beat)
-        return await self._line.call(Kind.HEARTBEAT, beat, HeartbeatAnswer, CALL_TIMEOUT_S)
+        try:
+            return await self._line.call(Kind.HEARTBEAT, beat, HeartbeatAnswer, CALL_TIMEOUT_S)
+        except TimeweaveError as error:
+            if not isinstance(error, Refused):  # or it might be refused for ever
+                site.recent.meter.put_back(counters.usage)
+            raise
 
     async def _beat(self) -> None:
         while True:

@@ -41,3 +41,4 @@ class Usage(msgspec.Struct, omit_defaults=True):
     steps: list[StepTimes] = []
     losses: list[Loss] = []
     links: dict[str, bytes] = {}  # from a coordinator: BUSY records, by wiring
+    taken_s: float = 0.0  # on the agent's clock. One that is sent again has the same

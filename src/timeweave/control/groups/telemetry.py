@@ -58,10 +58,11 @@ class Telemetry:
 
     def hear(self, heartbeat: Heartbeat) -> list[TraceRequest]:
         host = heartbeat.agent.host
+        if host not in self.counters or self.counters[host].usage != heartbeat.counters.usage:
+            self.totals.add(heartbeat.counters.usage, time.monotonic() - heartbeat.now_s)
         self.counters[host] = heartbeat.counters
         self._latest[host], self._heard_s[host] = heartbeat, time.monotonic()
         self.slowness.hear(heartbeat)
-        self.totals.add(heartbeat.counters.usage, time.monotonic() - heartbeat.now_s)
         wanted = self._gatherings.items()
         return [TraceRequest(id_, g.job) for id_, g in wanted if host in g.awaited]
 

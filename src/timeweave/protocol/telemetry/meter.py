@@ -23,6 +23,7 @@ class Meter:
         self._losses: list[Loss] = []
         self._failures: dict[str, tuple[float, float]] = {}  # by launch: the call, and its error
         self._busy_s: dict[str, np.ndarray] = {}
+        self._unanswered: Usage | None = None
 
     def time_step(self, job: str, call: str, took_s: float, planned_s: float) -> None:
         times = self._steps.get((job, call))
@@ -58,7 +59,14 @@ class Meter:
             self._busy_s[wiring] = np.zeros(link_count)
         return self._busy_s[wiring]
 
+    def put_back(self, usage: Usage) -> None:
+        """It may have arrived, so it is taken again unchanged, for the leader to recognise."""
+        self._unanswered = usage
+
     def take(self, now_s: float) -> Usage:
+        if usage := self._unanswered:
+            self._unanswered = None
+            return usage
         links = {}
         for wiring, busy_s in list(self._busy_s.items()):
             used = np.flatnonzero(busy_s)
@@ -68,7 +76,7 @@ class Meter:
                 busy_s[used] = 0
             else:
                 del self._busy_s[wiring]
-        usage = Usage(list(self._steps.values()), self._longest_losses(), links)
+        usage = Usage(list(self._steps.values()), self._longest_losses(), links, now_s)
         self._steps, self._losses = {}, []
         self._failures = {
             launch: times_s
