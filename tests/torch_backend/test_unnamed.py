@@ -336,20 +336,6 @@ def test_a_hooks_flag_is_cleared_when_the_hook_is_taken_away():
             assert model(1) == 30
 
 
-@pytest.mark.xfail(strict=True, reason="flags are looked for only one call away")
-def test_a_flag_that_is_two_calls_from_its_hook_is_cleared():
-    def equip():
-        attach(model, double)
-
-    images, is_equipped = save(saver := saver_of(model := nn.Identity())), False
-    for _ in range(2):
-        load(saver, images)
-        if not is_equipped:
-            is_equipped = True
-            equip()
-        assert model(1) == 2
-
-
 def attach(model, hook):
     model.register_forward_hook(hook)
 

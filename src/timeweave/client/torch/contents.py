@@ -210,6 +210,9 @@ class Contents:
             return Record(path, place, shown.get(key, tensor))
 
         tensors = [(path, it) for path, (it, *_) in self._given.items() if isinstance(it, Tensor)]
+        for path, tensor in tensors if self.graphs.are_guarded else ():
+            if not tensor.is_leaf:
+                self.graphs.guard(tensor, path)
         records = [record(None, tensor) for tensor in pickler.tensors]
         return text, records + [record(*each) for each in tensors if not layout.is_hollow(each[1])]
 
@@ -299,6 +302,7 @@ class Contents:
         if is_lazy(tensor):
             self._lazy[path] = type(tensor)
         self.storages.add(path, tensor)
+        self.graphs.exempt([tensor])
         is_frozen = isinstance(tensor, nn.Parameter) and not tensor.requires_grad
         may_last = (is_frozen or id(tensor) in self.reached) and layout.has_bits(tensor)
         if may_last and layout.elements_id(tensor) not in self._shown:

@@ -125,6 +125,7 @@ class Job:
                 generation = self._generation
                 pipelines.begin_step(step.is_restored)
                 saver.strangers.begin_step(step.is_restored)
+                saver.repeats.begin_step(step.number, step.is_restored)
                 for used in saver.uses if step.is_restored else ():
                     used.remind()
                 family.is_applying = True  # which refuses calls until the step is entered
@@ -138,6 +139,7 @@ class Job:
                         "every step must be entered once, by `with step:`, and the loop cannot go "
                         "on after an exception has left that block"
                     )
+                saver.repeats.end_step(step.committed)
         self._renew()
 
     def close(self) -> None:
@@ -182,6 +184,7 @@ class Job:
         try:
             with self._calling():
                 yield outcome
+                saver.repeats.check_try()
                 if not saver.state.step:
                     training.compare_weights(saver.trained)
         except CollectiveError as error:
@@ -191,6 +194,7 @@ class Job:
             outcome.append(loop.commit())
         if not outcome[0]:
             saver.forget_pass()
+            saver.repeats.note_failure()
 
     @contextmanager
     def _calling(self) -> Iterator[None]:

@@ -41,6 +41,7 @@ class Handles:
     def __init__(self) -> None:
         self.lacking_flags: set[str] = set()
         self.absent_flags: set[str] = set()  # see `Flags.absent`
+        self.added = Counter[object]()  # by name, until its reader clears it
         self._first: dict[Any, int] = {}  # the first key of each kind of hook in each table
         self._loaded: dict[int, Hook] = {}  # by key
         self._brought: set[int] = set()  # the keys of those that this process did not have
@@ -83,6 +84,7 @@ class Handles:
         """PyTorch makes the handle, and then stores its argument `hook` under the handle's id."""
         table, caller = handle.hooks_dict_ref(), sys._getframe(2).f_locals
         new, is_lasting = caller.get("hook"), getattr(caller.get("self"), "is_leaf", True)
+        self.added[name_of(new)] += is_lasting
         self._digests[handle.id] = digest = _digest(new) if is_lasting else None
         for key in [key for key, it in self._loaded.items() if it.table is table]:
             old = self._loaded[key].function
@@ -108,6 +110,11 @@ class Handles:
                     "add it before the loop, or keep its handle on a module and remove it first"
                 )
             del self._loaded[key]
+
+
+def name_of(hook: Any) -> str:
+    code = _parts(hook)[0]
+    return str(code.__qualname__ if isinstance(code, type) else code.co_qualname)
 
 
 def _kind(hook: Any) -> tuple[Any, ...]:

@@ -120,7 +120,10 @@ class Graphs:
 
     def exempt(self, tensors: Iterable[Tensor]) -> None:
         """A spare makes the graphs from before the loop for itself."""
-        self._exempt.update({id(it): it for it in tensors if type(it) is Tensor and not it.is_leaf})
+        for it in (it for it in tensors if not it.is_leaf):
+            self._exempt[id(it)] = it
+            if node := _base_of(it).grad_fn:
+                node.metadata.setdefault(__name__, None)
 
     @contextmanager
     def guarded(self, are_guarded: bool) -> Iterator[None]:
@@ -138,9 +141,13 @@ class Graphs:
                     "and a failure would lose: detach it, or make those passes in one step"
                 )
 
-        if id(tensor) in self._exempt:
-            return
-        with suppress(RuntimeError):  # as for a view whose base has changed, which autograd refuses
-            if (node := tensor.grad_fn) and __name__ not in node.metadata:
-                node.metadata[__name__] = path
-                node.register_prehook(refuse)
+        for it in _base_of(tensor), *(() if id(tensor) in self._exempt else (tensor,)):
+            with suppress(RuntimeError):  # autograd refuses some views whose base has changed
+                if (node := it.grad_fn) and __name__ not in node.metadata:
+                    node.metadata[__name__] = path
+                    node.register_prehook(refuse)
+
+
+def _base_of(tensor: Tensor) -> Tensor:
+    """A view gets a new node whenever its base is written to. The base does only if it grows."""
+    return tensor if tensor._base is None else tensor._base

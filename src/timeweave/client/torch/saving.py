@@ -34,6 +34,7 @@ from timeweave.client.torch.layout import elements_id, local, storage_id
 from timeweave.client.torch.links import relink
 from timeweave.client.torch.pickling import CANNOT_PICKLE, Split, from_image, split, to_pieces
 from timeweave.client.torch.reach import Reach
+from timeweave.client.torch.repeats import Repeats
 from timeweave.client.torch.unnamed import Strangers, adopt_kin
 from timeweave.errors import InputError
 from timeweave.signals import raise_if_handlers
@@ -92,7 +93,7 @@ class Saver:
         self._loaders = {path: it for path, it in roots.items() if isinstance(it, DataLoader)}
         self._contents.add((f"{at}.generator", it.generator) for at, it in self._loaders.items())
         self._contents.built.update({id(it): it for it in alive if isinstance(it, nn.Module)})
-        self._contents.graphs.exempt(all_instances(Tensor))
+        self._contents.graphs.exempt(it for it in all_instances(Tensor) if type(it) is Tensor)
         adopt_kin(self._contents, alive, self._storages)
         self.trained = self._contents.trained
         self.strangers = Strangers(alive, self._is_saved)
@@ -100,7 +101,7 @@ class Saver:
         reach.add(self.strangers.place_modules(), adders)
         self.strangers.accept()
         self._bulk, flags = reach.bulk, Flags(adders, self._contents.paths)
-        self.uses = self._contents.uses
+        self.uses, self.repeats = self._contents.uses, Repeats(self._contents)
         self._contents.handles.lacking_flags = flags.lacking
         self._contents.handles.absent_flags = flags.absent
         self._bulk.check()

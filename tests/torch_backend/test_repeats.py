@@ -1,0 +1,131 @@
+"""A `Job`'s own loop in one process, whose commits fail as a test says."""
+
+from collections import defaultdict
+from types import SimpleNamespace
+
+import pytest
+
+from tests.torch_backend import test_saving
+from tests.torch_backend.test_saving import load, save, torch
+from tests.torch_backend.test_unnamed import attach, double
+from timeweave import CollectiveError, InputError
+from timeweave.model.custody import Number
+
+elastic = pytest.importorskip("timeweave.client.torch.elastic")
+nn, pytestmark = torch.nn, test_saving.pytestmark
+
+
+class LoneLoop:
+    """Stands for `Loop`. `returns` maps each step that fails once to the one that comes next."""
+
+    def __init__(self, group, state, steps, restore, on_failure, returns):
+        self.group, self.state, self.steps = group, state, steps
+        self.on_failure, self.returns, self.images, self.next = on_failure, returns, {}, 0
+        self.has_failed = False
+
+    def begin_step(self):
+        if self.has_failed:
+            load(self, self.images[self.next])
+        self.state.mark(Number(0, self.next))
+        self.images[self.next], self.has_failed = save(self), False
+        return self.next < self.steps
+
+    def commit(self):
+        if self.next in self.returns:
+            return bool(self.fail(CollectiveError("lost")))
+        self.next += 1
+        return True
+
+    def fail(self, error):
+        self.next, self.has_failed = self.returns.pop(self.next, self.next), True
+        self.group.generation += 1
+        self.on_failure(error)
+
+    def close(self):
+        pass
+
+
+@pytest.fixture
+def steps(monkeypatch):
+    def steps(returns, on_failure=bool, **named):
+        job = object.__new__(elastic.Job)
+        job._group = SimpleNamespace(generation=0, _family=SimpleNamespace(), _finish_calls=bool)
+        job._loop, job._runners, job._generation, job._options = None, {}, -1, (on_failure, returns)
+        return job.steps(3, replicated=named)
+
+    monkeypatch.setattr(elastic, "Loop", LoneLoop)
+    return steps
+
+
+def in_a_defaultdict(model, optimizer):
+    def add():
+        if not hooked["first"]:
+            hooked["first"] = bool(model.register_forward_hook(double))
+
+    hooked = defaultdict(bool)
+    return add, "hook double"
+
+
+def in_a_set_that_shrinks(model, optimizer):
+    def add():
+        if "first" in pending:
+            model.register_forward_hook(double)
+            pending.remove("first")
+
+    pending = {"first"}
+    return add, "hook double"
+
+
+def once(change):
+    def run():
+        nonlocal is_done
+        if not is_done:
+            is_done = True
+            change()
+
+    is_done = False
+    return run
+
+
+def in_a_flag_two_calls_away(model, optimizer):
+    return once(lambda: attach(model, double)), "hook double"
+
+
+def in_a_flag_for_a_gradients_hook(model, optimizer):
+    return once(lambda: model[0].weight.register_hook(lambda it: 2 * it)), "hook .*lambda"
+
+
+def in_a_flag_for_a_layer(model, optimizer):
+    return once(lambda: model.append(nn.Tanh())), "layer 2"
+
+
+def in_a_flag_for_a_group(model, optimizer):
+    return once(lambda: optimizer.add_param_group({"params": model[1].weight})), "parameter group 1"
+
+
+@pytest.mark.parametrize("returns", [{1: 1}, {2: 0}], ids=["repeat", "return"])
+@pytest.mark.parametrize("note", [it for name, it in globals().items() if name[:3] == "in_"])
+def test_a_step_that_does_not_add_a_part_again_is_refused(steps, note, returns):
+    model, counted = nn.Sequential(nn.PReLU(), nn.PReLU()), []
+    add, part = note(model, optimizer := torch.optim.SGD(model[0].parameters()))
+    with pytest.raises(InputError, match=f"step 1 added the {part}.* to state"):
+        for step in steps(dict(returns), model=model, optimizer=optimizer):
+            with step:
+                if step.number:
+                    add()
+            counted += [step.number] * step.committed
+    assert counted == ([0] if 1 in returns else [0, 1, 0, 1])
+
+
+@pytest.mark.parametrize("returns", [{1: 1}, {2: 0}], ids=["repeat", "return"])
+def test_parts_that_are_added_by_number_or_for_one_pass_are_not_refused(steps, returns):
+    model, errors = nn.Sequential(), [CollectiveError("lost")]
+    for step in steps(dict(returns), model=model):
+        with step:
+            if step.number == 1:
+                model.append(nn.Identity())[0].register_forward_hook(double)
+            handle = model.register_forward_pre_hook(lambda *_: None)
+            while errors:
+                raise errors.pop()
+            handle.remove()
+    assert model(1) == 2
