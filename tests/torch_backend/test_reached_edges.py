@@ -130,7 +130,6 @@ def test_survivors_and_spares_agree(kind):
     test_reached.test_survivors_and_spares_agree_with_the_plain_trainer(kind)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the loop's functions are not read")
 def test_a_number_beside_a_lock_is_put_back_if_a_function_changes_it():
     class Damper:
         def begin(self):
@@ -149,7 +148,6 @@ def test_a_number_beside_a_lock_is_put_back_if_a_function_changes_it():
     assert model(0) == 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load gives the hook a copy")
 def test_a_layer_that_the_loop_made_for_a_hook_keeps_its_other_name():
     layer = None
     (model := nn.Identity()).register_forward_hook(lambda *_: layer.negative_slope)
@@ -167,3 +165,23 @@ def test_a_graph_that_grows_in_place_across_steps_is_refused():
         model.hidden += model.weight
         save(saver)
         model.hidden.sum().backward()
+
+
+class Anneals(test_reached.Phases):
+    level = lock = None
+
+    def hook(self, layer, rows, out):
+        if not self.lock:
+            self.lock, self.level = Lock(), 8
+        return out * self.level
+
+
+def test_a_spare_refuses_a_changed_number_whose_lock_it_lacks():
+    saver = saver_of((trainer := Anneals()).model)
+    trainer.model(torch.ones(()))
+    save(saver)
+    vars(trainer).update(level=4)
+    images = save(saver)
+    del trainer, saver
+    with pytest.raises(InputError, match=r"level's value cannot be put back without .*lock"):
+        load(saver_of(Anneals().model), images)

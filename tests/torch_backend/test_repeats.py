@@ -1,6 +1,8 @@
 """A `Job`'s own loop in one process, whose commits fail as a test says."""
 
 from collections import defaultdict
+from contextlib import nullcontext
+from queue import Queue
 from types import SimpleNamespace
 
 import pytest
@@ -129,3 +131,55 @@ def test_parts_that_are_added_by_number_or_for_one_pass_are_not_refused(steps, r
                 raise errors.pop()
             handle.remove()
     assert model(1) == 2
+
+
+def test_a_count_of_failures_is_no_flag(steps):
+    model, failures = nn.Identity(), []
+    for step in steps({1: 1}, failures.append, model=model):
+        with step:
+            if len(failures) == 2:
+                model.register_forward_hook(double)
+    assert len(failures) == 1
+
+
+@pytest.mark.parametrize("make", [list, torch.utils.data.ConcatDataset])
+def test_a_phase_that_a_hook_prints_stays_with_its_data(steps, make):
+    phase, seen = None, {}
+    (model := nn.Identity()).register_forward_hook(lambda *_: print(phase))
+    for step in steps({2: 1}, model=model):
+        with step:
+            if phase != step.number // 2:
+                phase = step.number // 2
+                samples = make([[0]] * (1 + phase))
+            seen[step.number] = len(samples)
+    assert seen == {0: 1, 1: 1, 2: 2}
+
+
+class Noise(torch.utils.data.Dataset):
+    def __init__(self):
+        self.draws = 0
+
+    def __getitem__(self, index):
+        self.draws += bool(index)
+        return self.draws
+
+
+class Installed:
+    __module__, __init__, draw = "pytest", Noise.__init__, Noise.__getitem__
+
+
+@pytest.mark.parametrize("name", ["waiting", "noise", "installed", None])
+def test_a_hook_may_not_depend_on_its_change_to_what_is_not_put_back(steps, name):
+    def hook(layer, rows, out):
+        waiting.put(out)
+        logger.draw(1)
+        out += waiting.get() if name == "waiting" else 0
+        return out + noise[name == "noise"] + installed.draw(name == "installed")
+
+    waiting, noise, installed, logger = Queue(), Noise(), Installed(), Installed()
+    (model := nn.Identity()).register_forward_hook(hook)
+    with pytest.raises(InputError, match=f"hook changes .*{name}'s") if name else nullcontext():
+        for step in steps({1: 1}, model=model):
+            with step:
+                model(noise[1] + installed.draw(1))
+                waiting.get()

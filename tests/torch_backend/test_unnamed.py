@@ -59,6 +59,64 @@ def in_the_globals_of_a_later_hook(model):
     return lambda number: number == 1 and model.register_forward_hook(counting)
 
 
+def sizing(layer, rows, out):
+    global CALLS
+    CALLS += 1
+    LOSSES.append([CALLS])
+    return out * len(LOSSES) + CALLS
+
+
+def in_the_globals_of_a_hook_from_a_table(model):
+    def step(number):
+        global CALLS
+        if number in table:
+            model.register_forward_hook(table[number])
+        CALLS += 10
+        LOSSES.append([number])
+
+    table = {1: sizing}
+    return step
+
+
+def in_a_table_by_address(model):
+    def hook(layer, rows, out):
+        counts[address] = counts.get(address := layer[0].weight.data_ptr(), 0) + 1
+        return out * counts[address]
+
+    counts = {}
+    model.register_forward_hook(hook)
+
+
+class Gain:
+    def __init__(self):
+        self.seen = []
+
+    def weigh(self, layer, rows, out):
+        self.seen.append(None)
+        return out * self.factor + len(self.seen)
+
+
+def in_the_object_of_a_later_hook(model):
+    def step(number):
+        gains[0].factor = number
+        if number == 1:
+            model.register_forward_hook(gains[0].weigh)
+
+    gains = [Gain()]
+    return step
+
+
+def in_the_trainer_of_a_later_hook(model):
+    def step(number):
+        trainer.factor = number
+        if number == 1:
+            model.register_forward_hook(trainer.weigh)
+
+    trainer = Gain()
+    vars(trainer).update(net=model, sgd=torch.optim.SGD(model.parameters()), lock=threading.Lock())
+    return step
+
+
 def in_the_globals_and_the_class_of_a_layer(model):
     model.append(Collecting())
 
@@ -153,6 +211,7 @@ def test_survivors_and_spares_agree_with_the_plain_loop_on_what_is_kept(prepare)
                 load(saver, images[number])
             assert step(number) == expected[number]
     del model, step, saver
+    locals()  # which drops them from the frame's own copy too
     model, step = build()
     with (saver := saver_of(model)).watching():
         for _ in range(2):
@@ -362,11 +421,11 @@ def looked_up(layer, rows, out):
     LOOKUPS.append(out)
 
 
-@pytest.mark.xfail(strict=True, reason="the call that adds the hook does not name it")
 def test_the_globals_of_a_hook_that_the_loop_looks_up_are_put_back():
     images = save(saver := saver_of(model := nn.Identity()))
-    for hook in [looked_up]:
-        model.register_forward_hook(hook)
+    with saver.watching():
+        for hook in [looked_up]:
+            model.register_forward_hook(hook)
     model(0)
     load(saver, images)
     assert not LOOKUPS

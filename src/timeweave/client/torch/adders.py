@@ -10,7 +10,7 @@ from __future__ import annotations
 import dis
 import re
 import sys
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from functools import cache
 from traceback import walk_stack
 from types import CodeType, FunctionType
@@ -46,12 +46,12 @@ class Adder(NamedTuple):
         """They follow the method's name, up to the first call that begins no later in the text."""
         start = None
         for step in dis.get_instructions(self.code):
-            if start and step.opname.startswith("CALL") and _place(step) <= start:
+            if start and step.opname.startswith("CALL") and place_of(step) <= start:
                 start = None
             elif start:
                 yield step
             elif self._adds(step):
-                start = _place(step)
+                start = place_of(step)
 
     def tested(self) -> Iterator[Variable]:
         """The variables in the conditions that skip such a call, or return before it."""
@@ -68,10 +68,10 @@ class Adder(NamedTuple):
         for jump in jumps:
             skipped = (it for it in steps if jump.offset < it.offset < jump.argval)
             if any(it is call or it.opname.startswith("RETURN") for it in skipped):
-                lines.add(_place(jump)[0])
+                lines.add(place_of(jump)[0])
             if jump.opname.endswith("IF_FALSE") and call.offset < jump.argval:
                 needed.add(_subject(steps[: steps.index(jump)]))
-        tests = (it for it in steps if _place(it)[0] in lines and it.opname.startswith("LOAD"))
+        tests = (it for it in steps if place_of(it)[0] in lines and it.opname.startswith("LOAD"))
         names = [it.argval for it in tests if type(it.argval) is str]
         for name in names:
             variable = Variable(self.homes.get(name, self.names), name)
@@ -153,6 +153,14 @@ class Flags:
         paths = {path for path, it, given in self._given if _is_set(it, given)}
         return sorted(paths.union(*(_set_entries(*each) for each in self._collections)))
 
+    def beside(self, callback: Callable[[Any], object], error: Exception) -> None:
+        """Runs the program's handler of a failure. What that sets is no flag."""
+        before = self.get()
+        callback(error)
+        own = {"/".join(path.split("/")[:2]) for path in {*self.get()} - {*before}}
+        self._given = [each for each in self._given if each[0] not in own]
+        self._collections = [each for each in self._collections if each[0] not in own]
+
     def load(self, saved: list[str]) -> None:
         paths = set(saved)
         for path, it, given in self._given:
@@ -209,6 +217,6 @@ def _is_adding(name: str, helpers: Container[str]) -> bool:
     return name in helpers or bool(ADDS_HOOK.match(name))
 
 
-def _place(step: dis.Instruction) -> tuple[int, int]:
+def place_of(step: dis.Instruction) -> tuple[int, int]:
     assert step.positions
     return step.positions.lineno or 0, step.positions.col_offset or 0

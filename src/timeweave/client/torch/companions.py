@@ -7,16 +7,23 @@ from __future__ import annotations
 
 import dis
 from collections import defaultdict
+from collections.abc import Hashable, Iterator
 from itertools import pairwise
 from types import CodeType, FunctionType
+from typing import Any, NamedTuple
+from uuid import uuid4
 
 from timeweave.client.torch.fields import is_programs
+
+VARIABLES = "FAST", "DEREF", "NAME", "GLOBAL"  # the ways to store one
 
 
 class Companions:
     def __init__(self) -> None:
         self._runs = defaultdict[object, set[tuple[CodeType, int]]](set)  # that assign each name
         self._counts: set[object] = set()  # the names whose new values come from their old ones
+        self._stores = defaultdict[CodeType, dict[tuple[str, str], set[int]]](dict)  # by variable
+        self._tests: dict[tuple[CodeType, int], set[str]] = {}  # the names read just before a run
         self._seen: set[CodeType] = set()
 
     def note(self, code: CodeType, start: int = 0) -> None:
@@ -26,7 +33,14 @@ class Companions:
         run, read = start, set[str]()
         for last, step in pairwise(it for it in dis.get_instructions(code) if it.offset >= start):
             if step.is_jump_target or "JUMP" in last.opname:
+                self._tests[code, step.offset] = read
                 run, read = step.offset, set()
+            way = step.opname.split("_")[:2]
+            is_count = last.opname == "BINARY_OP" and last.argrepr.endswith("=")
+            if way[0] == "STORE" and way[1] in VARIABLES and not is_count:
+                names = step.argval if type(step.argval) is tuple else (step.argval,)
+                for each in names[: step.opname.count("STORE")]:
+                    self._stores[code].setdefault((each, way[1]), set()).add(run)
             is_item = (last.opname, step.opname) == ("LOAD_CONST", "STORE_SUBSCR")
             if type(name := (last if is_item else step).argval) is not str or "FAST" in step.opname:
                 continue
@@ -42,6 +56,21 @@ class Companions:
                 if type(it) is FunctionType:
                     self.note(it.__code__)
 
+    def partners(self, code: CodeType, name: str) -> Iterator[tuple[str, str, bool]]:
+        """The variables that it assigns just when it does that one, with their ways.
+
+        Also says whether that one is tested first.
+        """
+        stores = self._stores[code]
+        for runs in (runs for (each, _), runs in stores.items() if each == name):
+            is_tested = any(name in self._tests.get((code, run), ()) for run in runs)
+            for other, way in (key for key, its in stores.items() if its == runs):
+                if other != name:
+                    yield other, way, is_tested
+
+    def pair(self, code: CodeType, name: str, way: str) -> None:
+        self._runs[name] |= {(code, run) for run in self._stores[code][name, way]}
+
     def goes_with(self, name: object, other: object) -> bool:
         """Whether the other is assigned wherever this one is."""
         runs = self._runs.get(name)
@@ -50,3 +79,26 @@ class Companions:
     def goes_just_with(self, name: object, other: object) -> bool:
         """Whether the other, which may be a count, is also assigned nowhere else."""
         return self.goes_with(name, other) and self._runs[name] == self._runs[other]
+
+
+class Tie(NamedTuple):
+    """Of a number to the values beside it that cannot be saved."""
+
+    name: str  # of those very values, which no other process has
+    has_moved: bool  # the number has changed while they have not
+
+
+class Ties:
+    def __init__(self) -> None:
+        self._last: dict[Hashable, tuple[Tie, list[Any], Any]] = {}  # by the number's place
+
+    def note(self, place: Hashable, number: Any, others: list[Any]) -> Tie:
+        if tie := self.find(place, others):
+            tie = Tie(tie.name, tie.has_moved or self._last[place][2] != repr(number))
+        self._last[place] = (tie := tie or Tie(uuid4().hex, False)), others, repr(number)
+        return tie
+
+    def find(self, place: Hashable, others: list[Any]) -> Tie | None:
+        """The last one, if these are still its values."""
+        tie, old, _ = self._last.get(place, (None, [], None))
+        return tie if list(map(id, old)) == list(map(id, others)) else None

@@ -9,6 +9,7 @@ in every process by its path, such as `model._modules['norm']._buffers`.
 4. What cannot be saved is refused, by its path, after the step that stored it.
 5. Some objects are only *reached*, as by a hook. What cannot be saved of those is left as it is,
    with the flags and numbers that are assigned only together with it.
+6. What is first reached in the loop may differ on a spare, so an image has all of its fields.
 """
 
 from __future__ import annotations
@@ -17,9 +18,9 @@ import importlib
 import io
 import pickle
 from collections import defaultdict, deque
-from collections.abc import Container, Hashable, Iterable, Iterator, Mapping
+from collections.abc import Hashable, Iterable, Iterator, Mapping
 from operator import is_
-from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from types import CellType, FrameType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary, ref
 
@@ -35,7 +36,7 @@ from torch.utils.hooks import RemovableHandle
 
 from timeweave.client.torch import layout, training
 from timeweave.client.torch.closures import Closures, given_cells
-from timeweave.client.torch.companions import Companions
+from timeweave.client.torch.companions import Companions, Tie, Ties
 from timeweave.client.torch.ddp import UsedParameters
 from timeweave.client.torch.fields import (
     ATOMS,
@@ -53,7 +54,9 @@ from timeweave.client.torch.fields import (
 )
 from timeweave.client.torch.handles import Handles, Hook
 from timeweave.client.torch.leftovers import Finished, Graphs, Iterators, drop, is_passing
+from timeweave.client.torch.originals import Originals
 from timeweave.client.torch.pickling import CANNOT_PICKLE, reduce_mesh, unpickle
+from timeweave.client.torch.snapshot import Snapshot
 from timeweave.client.torch.variables import Variable
 from timeweave.errors import InputError
 from timeweave.signals import raise_if_handlers
@@ -79,6 +82,8 @@ class Change(NamedTuple):
     values: Fields
     order: list[Any] | None  # of the keys, unless new ones simply follow the given
     left: tuple[Any, ...] = ()  # the keys of the fields that stay as each process has them
+    ties: tuple[tuple[Any, Tie, list[Any]], ...] = ()  # of such numbers, with the others' places
+    is_whole: bool = False
 
 
 class _Given(NamedTuple):
@@ -103,17 +108,19 @@ class Contents:
         self.trainers: set[int] = set()  # by id
         self.reached: set[int] = set()  # likewise
         self.helpers: set[int] = set()  # the trainers that it holds other than through a hook
-        self.companions = Companions()
+        self.companions, self._ties, self.originals = Companions(), Ties(), Originals()
+        self._whole: dict[str, Snapshot | None] = {}
         self.built = WeakValueDictionary[int, Any]()  # by id, the modules from before the loop
         self._objects: dict[str, Any] = {}
         self._given: dict[str, _Given] = {}
         self._frozen: dict[str, Tensor] = {}
         self._lazy: dict[str, type] = {}
         self._shown, self._fsdps = set(shown), set[int]()
-        self._closures = Closures(self.paths)
+        self.closures = Closures(self.paths)
+        self.addresses: dict[int, str] = {}  # the paths of the given tensors, by `data_ptr()`
         # Nobody calls the `state_dict` of an optimizer's or a scheduler's helper.
         owners = tuple(f"{path}." for path, it in roots.items() if isinstance(it, TRAINED))
-        for path, it in *roots.items(), *given_cells():
+        for path, it in *roots.items(), *given_cells(), ("the originals", self.originals):
             if not (isinstance(it, (*TRAINED, *GENERATORS, Tensor)) or path.startswith(owners)):
                 self.paths[id(it)], self._objects[path] = path, it
         self.add(roots.items())
@@ -157,7 +164,9 @@ class Contents:
             for member in members if is_own or type(it) is SimpleNamespace else ():
                 self.iterators.note(*member)
 
-    def add_reached(self, path: str, it: Any, access: Access) -> Iterator[tuple[str, Any]]:
+    def add_reached(
+        self, path: str, it: Any, access: Access, is_whole: bool = False
+    ) -> Iterator[tuple[str, Any]]:
         """Adds it alone. Returns what it holds."""
         while path in self._objects:  # as for two closures of one function
             path += "'"
@@ -168,14 +177,24 @@ class Contents:
             self._given[path] = _Given(it, access, held)
         if isinstance(it, Tensor):
             self._add_tensor(path, it)
+        if is_whole:
+            is_data = type(it) is not Variable and access.write is not write_nothing
+            self._whole[path] = self.snapshot(it) if is_data else None
         return _members(path, it, access, held)
+
+    def snapshot(self, it: Any) -> Snapshot:
+        return Snapshot(it, self.paths, self.storages.paths)
 
     def get(self, shown: Mapping[Hashable, Shown]) -> tuple[bytes, list[Record]]:
         self.iterators.check()
+        tensors = [(path, it) for path, (it, *_) in self._given.items() if isinstance(it, Tensor)]
+        plain = [(path, it) for path, it in tensors if layout.is_plain(it) and layout.has_bits(it)]
+        self.addresses = {address: path for path, it in plain[::-1] if (address := it.data_ptr())}
         changes = {
             path: self._savable(change) if id(it) in self.reached else change
             for path, (it, access, fields) in self._given.items()
-            if not _holds_just(it, fields) and (change := _change(fields, access.read(it)))
+            if (is_whole := path in self._whole) or not _holds_just(it, fields)
+            if (change := _all(access.read(it)) if is_whole else _change(fields, access.read(it)))
         }
         self._leave_companions(changes)
         for values in (change.values for change in changes.values()):
@@ -191,7 +210,7 @@ class Contents:
                 f"a failure ({error}): set it before the loop, or keep it outside the model"
             ) from error
         names = {
-            id(value): path + self._given[path].access.label.format(key)
+            id(value): self._label(path, key)
             for path, change in changes.items()
             for key, value in change.values.items()
             if type(key) is str and isinstance(value, Tensor)
@@ -203,13 +222,12 @@ class Contents:
         def record(path: str | None, tensor: Tensor) -> Record:
             place = self.storages.place_of(tensor, numbers) if layout.is_plain(tensor) else None
             is_frozen = path in self._frozen and _have_equal_bits(self._frozen[path], tensor)
-            if is_frozen or (path and is_lazy(tensor)):
+            if (is_frozen and path not in self._whole) or (path and is_lazy(tensor)):
                 return Record(path, place, None)
             is_whole = place or path or tensor is layout.local(tensor)
             key = layout.elements_id(tensor) if is_whole else id(tensor)
             return Record(path, place, shown.get(key, tensor))
 
-        tensors = [(path, it) for path, (it, *_) in self._given.items() if isinstance(it, Tensor)]
         for path, tensor in tensors if self.graphs.are_guarded else ():
             if not tensor.is_leaf:
                 self.graphs.guard(tensor, path)
@@ -242,14 +260,17 @@ class Contents:
 
         tensors = [put(*record) for record in reversed(records)][::-1]  # the given ones first
 
-        def resolve(key: int | str | tuple[str]) -> Any:
+        def resolve(key: int | str | tuple[str, bool]) -> Any:
             if isinstance(key, tuple):
-                return id(self.find(*key))
+                return id(self.find(key[0])) if key[1] else self.find(key[0]).data_ptr()
             return tensors[key] if isinstance(key, int) else self.find(key)
 
         (changes, hooks), swaps = unpickle(text, resolve), []
-        for path in changes:
+        for snapshot in (it for path, it in self._whole.items() if it and path not in changes):
+            snapshot.put_back()
+        for path, change in changes.items():
             self.find(path)
+            changes[path] = self._untie(path, change)
         for path, (it, access, fields) in self._given.items():
             now = access.read(it)
             if change := changes.get(path):
@@ -266,9 +287,7 @@ class Contents:
     def _savable(self, change: Change) -> Change:
         def can_save(value: Any) -> bool:
             try:
-                pickler = _DataPickler(io.BytesIO(), self.paths, self._closures)
-                pickler.built = self.built
-                pickler.dump(value)
+                _DataPickler(io.BytesIO(), self).dump(value)
             except Exception as error:
                 raise_if_handlers(error)
                 return False
@@ -280,23 +299,47 @@ class Contents:
             return change
         values = {key: value for key, value in change.values.items() if can_save(key)}
         left = tuple(key for key, value in values.items() if not can_save(value))
-        return Change(change.removed, values | dict.fromkeys(left), None, left)
+        return change._replace(values=values | dict.fromkeys(left), order=None, left=left)
 
     def _leave_companions(self, changes: dict[str, Change]) -> None:
         def place(path: str, key: Any) -> tuple[int, Any]:
             if type(it := self._given[path].it) is not Variable:
                 return id(it), key
-            return 0 if type(it.home) is CellType else id(it.home), it.name
+            return 0 if type(it.home) in (CellType, FrameType, dict) else id(it.home), it.name
 
         left = defaultdict(list)
-        for home, name in (place(path, key) for path, it in changes.items() for key in it.left):
-            left[home].append(name)
+        for at in ((path, key) for path, it in changes.items() for key in it.left):
+            left[place(*at)[0]].append(at)
         for path, change in changes.items() if left else ():
             for key, value in change.values.items():
                 home, name = place(path, key)
                 others = left.get(home, ()) if type(value) in ATOMS else ()
-                if any(self.companions.goes_with(name, other) for other in others):
-                    changes[path] = change._replace(left=(*changes[path].left, key))
+                beside = [at for at in others if self.companions.goes_with(name, place(*at)[1])]
+                if beside and key not in change.left:
+                    tie, it = self._ties.note((path, key), value, self._at(beside)), changes[path]
+                    changes[path] = it._replace(ties=(*it.ties, (key, tie, beside)))
+
+    def _untie(self, path: str, change: Change) -> Change:
+        """A number is put back only beside the very values that it was saved with."""
+        for key, tie, beside in change.ties:
+            own = self._ties.find((path, key), self._at(beside))
+            if own and own.name == tie.name:
+                continue
+            if tie.has_moved:
+                raise InputError(
+                    f"{self._label(path, key)} cannot be put back without "
+                    f"{self._label(*beside[0])}, which is assigned with it and cannot be saved: "
+                    "make that before the loop"
+                )
+            change = change._replace(left=(*change.left, key))
+        return change
+
+    def _at(self, places: list[tuple[str, Any]]) -> list[Any]:
+        held = ((self._given[path], key) for path, key in places)
+        return [given.access.read(given.it).get(key) for given, key in held]
+
+    def _label(self, path: str, key: Any) -> str:
+        return path + self._given[path].access.label.format(key)
 
     def _add_tensor(self, path: str, tensor: Tensor) -> None:
         if is_lazy(tensor):
@@ -314,7 +357,7 @@ class Contents:
         return self._objects[path]
 
     def _pickle(self, value: Any) -> tuple[bytes, _Pickler]:
-        (pickler := _Pickler(text := io.BytesIO(), self.paths, self._closures)).dump(value)
+        (pickler := _Pickler(text := io.BytesIO(), self)).dump(value)
         return text.getvalue(), pickler
 
     def _blame(self, changes: dict[str, Change]) -> str:
@@ -323,7 +366,7 @@ class Contents:
                 try:
                     self._pickle((key, value))
                 except CANNOT_PICKLE:
-                    return path + self._given[path].access.label.format(key)
+                    return self._label(path, key)
         return "a part of the model"
 
 
@@ -358,6 +401,10 @@ def _holds_just(it: Any, fields: Fields) -> bool:
     return all(map(is_, it, fields)) and all(map(is_, it.values(), fields.values()))
 
 
+def _all(fields: Fields) -> Change:
+    return Change([], fields, None, is_whole=True)
+
+
 def _change(old: Fields, new: Fields) -> Change | None:
     if len(old) == len(new) and all(map(is_, (*old, *old.values()), (*new, *new.values()))):
         return None
@@ -369,7 +416,7 @@ def _change(old: Fields, new: Fields) -> Change | None:
 
 
 def _changed(old: Fields, change: Change) -> Fields:
-    new, keys = old | change.values, list(old)
+    new, keys = ({} if change.is_whole else old) | change.values, list(old)
     for place, key in change.removed:  # each process numbers its hooks for itself
         new.pop(keys[place] if type(key) is int else key, None)
     return (
@@ -378,14 +425,18 @@ def _changed(old: Fields, change: Change) -> Fields:
 
 
 class _Pickler(pickle.Pickler):
-    def __init__(self, text: io.BytesIO, paths: dict[int, str], closures: Closures) -> None:
+    def __init__(self, text: io.BytesIO, contents: Contents) -> None:
         super().__init__(text, protocol=5)
-        self._closures, self._handles = closures, set[int]()
-        self._paths, self.tensors, self.made = paths, list[Tensor](), set[int]()
+        self._closures, self._handles = contents.closures, set[int]()
+        self._addresses, self._originals = contents.addresses, contents.originals
+        self._built = contents.built
+        self._paths, self.tensors, self.made = contents.paths, list[Tensor](), set[int]()
 
-    def persistent_id(self, value: Any) -> str | int | tuple[str] | None:
+    def persistent_id(self, value: Any) -> str | int | tuple[str, bool] | None:
         if type(value) is int and value in self._paths:  # an `id`, which differs on a spare
-            return (self._paths[value],)
+            return self._paths[value], True
+        if type(value) is int and value in self._addresses:
+            return self._addresses[value], False
         return int(value) if type(value) is _Slot else self._paths.get(id(value))
 
     def reducer_override(self, value: Any) -> Any:
@@ -394,7 +445,7 @@ class _Pickler(pickle.Pickler):
             self._handles.add(value.id)
         if isinstance(value, Hook):  # these come last
             return Hook, tuple(value._replace(has_handle=value.key in self._handles))
-        if isinstance(value, Change):
+        if isinstance(value, Change | Tie):
             return NotImplemented
         if isinstance(value, Tensor):
             return self._reduce_tensor(value)
@@ -412,7 +463,7 @@ class _Pickler(pickle.Pickler):
             return ref, (set() if (target := value()) is None else target,)
         if isinstance(value, FunctionType) and "<" in value.__qualname__:
             return self._closures.reduce(value)
-        return NotImplemented
+        return NotImplemented if id(value) in self._built else self._originals.reduce(value)
 
     def _reduce_tensor(self, tensor: Tensor) -> Any:
         if layout.is_hollow(tensor):
@@ -428,15 +479,13 @@ class _Pickler(pickle.Pickler):
 class _DataPickler(_Pickler):
     """It refuses an object for which a copy would not do."""
 
-    built: Container[int] = ()
-
     def reducer_override(self, value: Any) -> Any:
         home = type(value).__module__
         is_foreign = (
             access_to(value.__class__) is ATTRIBUTES and home.partition(".")[0] not in LIBRARIES
         )
         is_unique = isinstance(value, (*TRAINED, DataLoader, Dataset, Iterator, RemovableHandle))
-        is_unique &= not isinstance(value, nn.Module) or id(value) in self.built
+        is_unique &= not isinstance(value, nn.Module) or id(value) in self._built
         if is_unique or is_passing(value) or (is_foreign and not is_programs(home)):
             raise pickle.PicklingError
         return super().reducer_override(value)

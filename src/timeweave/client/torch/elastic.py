@@ -9,6 +9,7 @@ from __future__ import annotations
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager
 from datetime import timedelta
+from functools import partial
 from types import TracebackType
 from typing import Any
 
@@ -114,8 +115,15 @@ class Job:
         state, pipelines = saver.state, Pipelines(saver)
         given = np.concatenate(saver.image()) if restore else None
         family.is_applying = family.is_setting_up = False
+        handler = self._options[0]
+        on_failure = partial(saver.flags.beside, handler) if handler else None
         self._loop = loop = Loop(
-            self._group, state, read_steps(steps), load if restore else None, *self._options
+            self._group,
+            state,
+            read_steps(steps),
+            load if restore else None,
+            on_failure,
+            *self._options[1:],
         )
         with closing(loop), pipelines.watching(), saver.watching():
             generation = -1

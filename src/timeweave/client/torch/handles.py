@@ -11,7 +11,7 @@ from __future__ import annotations
 import dis
 import sys
 from collections import Counter, OrderedDict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager, suppress
 from functools import partial
 from types import FunctionType, MethodType
@@ -42,6 +42,7 @@ class Handles:
         self.lacking_flags: set[str] = set()
         self.absent_flags: set[str] = set()  # see `Flags.absent`
         self.added = Counter[object]()  # by name, until its reader clears it
+        self.on_hook: Callable[[Any], object] = id  # which is given each that is added
         self._first: dict[Any, int] = {}  # the first key of each kind of hook in each table
         self._loaded: dict[int, Hook] = {}  # by key
         self._brought: set[int] = set()  # the keys of those that this process did not have
@@ -84,6 +85,7 @@ class Handles:
         """PyTorch makes the handle, and then stores its argument `hook` under the handle's id."""
         table, caller = handle.hooks_dict_ref(), sys._getframe(2).f_locals
         new, is_lasting = caller.get("hook"), getattr(caller.get("self"), "is_leaf", True)
+        self.on_hook(new)
         self.added[name_of(new)] += is_lasting
         self._digests[handle.id] = digest = _digest(new) if is_lasting else None
         for key in [key for key, it in self._loaded.items() if it.table is table]:

@@ -26,6 +26,7 @@ from torch.utils.data import DataLoader, Dataset, Sampler
 from timeweave.client.torch import layout
 from timeweave.client.torch.adders import Adder
 from timeweave.client.torch.bulk import Bulk
+from timeweave.client.torch.census import all_instances
 from timeweave.client.torch.closures import nested, running_cell
 from timeweave.client.torch.contents import Contents, is_trainer
 from timeweave.client.torch.fields import (
@@ -42,9 +43,11 @@ from timeweave.client.torch.fields import (
     write_nothing,
 )
 from timeweave.client.torch.leftovers import has_position
-from timeweave.client.torch.variables import Variable
+from timeweave.client.torch.unkept import Unkept
+from timeweave.client.torch.variables import FirstValues, Variable
 
 CALLED_BY_PYTORCH = {"forward", "step", "get_lr", "backward", "setup_context"}
+CODE = FunctionType, staticmethod, classmethod, property, type, ModuleType
 OF_PROCESS = DataLoader, Dataset, Sampler, Queue
 VARIABLE = Access(Variable.read, Variable.write, " {}")
 IDENTITY = Access(lambda _: {}, write_nothing)
@@ -52,8 +55,11 @@ IDENTITY = Access(lambda _: {}, write_nothing)
 
 class Reach:
     def __init__(self, contents: Contents) -> None:
-        self.bulk = Bulk(contents.paths)
-        self._contents = contents
+        self.bulk, self.unkept = Bulk(contents.paths), Unkept()
+        self._contents, self._is_late = contents, False
+        modules = [it for it in list(sys.modules.values()) if type(it) is ModuleType]
+        others = *contents.originals.classes, *contents.originals.first.values()
+        self._first = FirstValues([*filter(are_programs, map(vars, modules)), *others])
         self._waiting = deque[tuple[str, Any]]()
         self._seen: dict[Any, Any] = {}  # by id, or by a namespace's id and a name
         self._names = {"__call__"}  # and all that the code found has
@@ -62,9 +68,9 @@ class Reach:
         self._iterators: list[tuple[str, Any, Any]] = []  # in objects, with paths and keys
         frames = [frame for frame, _ in walk_stack(sys._getframe(1))]
         self._running = {frame.f_code: frame.f_globals for frame in frames}
-        for frame in frames:
-            if are_programs(frame.f_globals):
-                contents.companions.note(frame.f_code, frame.f_lasti)
+        self._frames = [frame for frame in frames if are_programs(frame.f_globals)]
+        for frame in self._frames:
+            contents.companions.note(frame.f_code, frame.f_lasti)
 
     def add(self, modules: dict[str, nn.Module], adders: list[Adder]) -> None:
         """Adds all of it to the contents. `modules` are the unnamed ones, by path."""
@@ -76,6 +82,30 @@ class Reach:
                 self._variable(f"{path}._buffers", it._buffers, name)
         for adder in adders:
             self._later_hooks(adder)
+        self._search()
+        self._partners(0)
+
+    def add_late(
+        self, path: str, it: Any, code: CodeType | None, names: dict[str, Any], owner: Any
+    ) -> bool:
+        """Adds a part of a hook that the loop is adding. Returns whether any of it was new."""
+        self._is_late, before = True, (len(self._seen), len(self._names))
+        self._waiting.append((path, it))
+        if code:
+            self._code(code, names)
+        is_new = owner is not None and id(owner) not in self._contents.paths
+        if is_new := is_new and (
+            is_trainer(owner, ATTRIBUTES.read(owner)) or self._runs_loop(owner)
+        ):
+            self._waiting.append((path, type(owner)))
+            self._take(path, owner, IDENTITY)
+            self._contents.companions.note_methods(type(owner))
+            self._owners[path] = owner
+        self._search()
+        self._partners(before[0])
+        return is_new or before != (len(self._seen), len(self._names))
+
+    def _search(self) -> None:
         while self._waiting:
             while self._waiting:
                 self._visit(*self._waiting.popleft())
@@ -90,6 +120,8 @@ class Reach:
         for path, key, iterator in self._iterators:
             if type(key) is not str or key in self._names:
                 self._contents.iterators.note(path, iterator)
+        self._iterators = []
+        self.unkept.choose(self._names)
 
     def _companions(self, path: str, owner: Any) -> None:
         """The attributes that are assigned just when a number that counts is. Not their insides."""
@@ -98,7 +130,40 @@ class Reach:
         for name in sorted(held.keys() - self._names):
             is_paired = any(companions.goes_just_with(note, name) for note in notes)
             if is_paired and not isinstance(owner, type | ModuleType):
-                self._contents.add_reached(f"{path}.{name}'s", Variable(owner, name), VARIABLE)
+                self._variable(path, owner, name, is_followed=False)
+
+    def _partners(self, start: int) -> None:
+        """Likewise for the plain variables seen since then. A spare must find the same."""
+        notes = {
+            (id(it.home), it.name)
+            for it in list(self._seen.values())[start:]
+            if type(it) is Variable and type(it.home) in (CellType, dict)
+            if self._first.was_atom(it)
+            or (not self._is_late and type(it.read().get("value", ())) in ATOMS)
+        }
+        if not notes:
+            return
+        names, companions = {name for _, name in notes}, self._contents.companions
+        functions = (it for it in all_instances(FunctionType) if are_programs(it.__globals__))
+        for it in sorted(functions, key=lambda it: it.__code__.co_qualname):
+            code, outer = it.__code__, it.__globals__
+            cells = dict(zip(code.co_freevars, it.__closure__ or (), strict=True))
+            for name in sorted(names & {*cells, *code.co_names}):
+                if (id(cells.get(name, outer)), name) in notes and code not in self._running:
+                    companions.note(code)
+                    for other, way, _ in companions.partners(code, name):
+                        if other in cells or way == "GLOBAL":
+                            self._variable(code.co_qualname, cells.get(other, outer), other, False)
+        for frame in self._frames:
+            code = frame.f_code
+            shared = {name for name in code.co_names if (id(frame.f_globals), name) in notes}
+            for name in sorted(shared | names & {*code.co_cellvars, *code.co_freevars}):
+                for other, way, is_tested in companions.partners(code, name):
+                    home = frame if way in ("FAST", "DEREF") else frame.f_globals
+                    was_set = self._first.was_set if self._is_late else Variable.read
+                    if is_tested or was_set(Variable(home, other)):  # else it lasts for one step
+                        companions.pair(code, other, way)
+                        self._variable(code.co_qualname, home, other, False)
 
     def _later_hooks(self, adder: Adder) -> None:
         """The variables of one that the loop may add are needed as they are now."""
@@ -146,6 +211,7 @@ class Reach:
             self._follow(dis.get_instructions(each), names)
             if are_programs(names):
                 self._contents.companions.note(each)
+                self.unkept.note_code(each)
 
     def _follow(self, steps: Iterable[dis.Instruction], names: dict[str, Any]) -> None:
         for step in steps:
@@ -156,14 +222,22 @@ class Reach:
             elif step.opname.endswith(("_GLOBAL", "LOAD_NAME")) and are_programs(names):
                 self._variable(names["__name__"], names, step.argval)
 
-    def _variable(self, path: str, home: Any, name: str) -> None:
+    def _variable(self, path: str, home: Any, name: str, is_followed: bool = True) -> None:
         home = vars(home) if type(home) is ModuleType else home
-        if (key := (id(home), name)) not in self._seen:
-            self._seen[key] = it = Variable(home, name)
+        if (key := (id(home), name)) in self._seen:
+            return
+        self._seen[key] = it = Variable(home, name)
+        is_set = self._is_late and not self._first.is_kept(it)  # so a spare lacks its value
+        held = self._contents.add_reached(f"{path}.{name}'s", it, VARIABLE, is_set)
+        if is_followed and is_set:
+            self._waiting += (each for each in held if isinstance(each[1], CODE))
+        elif is_followed:
             self._contents.iterators.note(f"{path}.{name}", it.read().get("value"))
-            self._take(f"{path}.{name}'s", it, VARIABLE)
+            self._waiting += held
 
     def _object(self, path: str, it: Any) -> None:
+        if isinstance(it, Dataset | Queue):
+            self.unkept.note(path, it)
         if isinstance(it, TRAINED + OF_PROCESS):
             return
         if not (access := access_to(it.__class__)):
@@ -175,6 +249,8 @@ class Reach:
             is_plain = is_programs(home) or home.partition(".")[0] in LIBRARIES
             is_plain |= id(it) in self._contents.trainers
             if not is_plain or any(isinstance(each, Thread) for each in held.values()):
+                if not is_plain:
+                    self.unkept.note(path, it)
                 return
             self._contents.companions.note_methods(type(it))
             has_pool = any(isinstance(each, Executor) for each in held.values())
@@ -201,7 +277,11 @@ class Reach:
         )
 
     def _take(self, path: str, it: Any, access: Access) -> None:
-        self._waiting += self._contents.add_reached(path, it, access)
-        for key, value in access.read(it).items() if access.label and access != VARIABLE else ():
+        held = self._contents.add_reached(path, it, access, self._is_late)
+        if self._is_late and access.write is not write_nothing:  # the loop may have filled it
+            self._waiting += (each for each in held if isinstance(each[1], CODE))
+            return
+        self._waiting += held
+        for key, value in access.read(it).items() if access.label else ():
             if has_position(value):
                 self._iterators.append((path + access.label.format(key), key, value))

@@ -30,6 +30,7 @@ from timeweave.client.torch.adders import Flags, find_adders
 from timeweave.client.torch.census import all_instances
 from timeweave.client.torch.contents import Contents, Shown
 from timeweave.client.torch.fields import GENERATORS, TRAINED
+from timeweave.client.torch.latecomers import Latecomers
 from timeweave.client.torch.layout import elements_id, local, storage_id
 from timeweave.client.torch.links import relink
 from timeweave.client.torch.pickling import CANNOT_PICKLE, Split, from_image, split, to_pieces
@@ -100,10 +101,13 @@ class Saver:
         reach, adders = Reach(self._contents), find_adders()
         reach.add(self.strangers.place_modules(), adders)
         self.strangers.accept()
-        self._bulk, flags = reach.bulk, Flags(adders, self._contents.paths)
+        self._bulk = reach.bulk
+        self.flags = flags = Flags(adders, self._contents.paths)
         self.uses, self.repeats = self._contents.uses, Repeats(self._contents)
         self._contents.handles.lacking_flags = flags.lacking
         self._contents.handles.absent_flags = flags.absent
+        self._unkept, self._late = reach.unkept, Latecomers(reach, self._contents)
+        self._contents.handles.on_hook = self._late.note
         self._bulk.check()
         self.own = [*GLOBALS.values(), Entry(flags.get, flags.load)]
         self.own += (Entry(each.get, each.set) for each in self.uses)
@@ -121,7 +125,12 @@ class Saver:
     def watching(self) -> Iterator[None]:
         """For the objects and the hooks that the loop makes."""
         handles, graphs = self._contents.handles, self._contents.graphs
-        with self.strangers.watching(), handles.watching(), graphs.guarded(True):
+        with (
+            self.strangers.watching(),
+            self._unkept.watching(),
+            handles.watching(),
+            graphs.guarded(True),
+        ):
             yield
 
     def image(self) -> list[np.ndarray]:
@@ -171,7 +180,7 @@ class Saver:
         splits = {name: it for name, it in self._saved.items() if name not in withheld}
         contents, self._storages = self._contents.get(self._shown()), self._shown_storages()
         self._saved, self._withheld = {}, {}
-        return splits, withheld, contents, [entry.get() for entry in self.own]
+        return splits, withheld, contents, [entry.get() for entry in self.own], self._late.get()
 
     def _set_own(self, values: Any) -> None:
         """An undisturbed job loads only modules, to try them. Other loading may not be undone."""
@@ -179,7 +188,8 @@ class Saver:
         self._set_all(values, nn.Module if is_unchanged else object)
 
     def _set_all(self, values: Any, kind: type = object) -> None:
-        splits, withheld, contents, own = values
+        splits, withheld, contents, own, late = values
+        self._late.load(*late)
         self._bulk.check()
         splits = self._loaded | splits
         self._loaded.clear()

@@ -4,10 +4,12 @@ from __future__ import annotations
 
 import ctypes
 import sys
+from collections.abc import Iterable
 from types import CellType, FrameType
 from typing import Any, NamedTuple
+from weakref import ref
 
-from timeweave.client.torch.fields import Fields
+from timeweave.client.torch.fields import ATOMS, Fields
 
 
 class Variable(NamedTuple):
@@ -41,3 +43,29 @@ class Variable(NamedTuple):
             home.f_locals[name] = fields["value"]
             if sys.version_info < (3, 13):
                 ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(home), 0)
+
+
+class FirstValues:
+    """Of the variables in these homes, as the loop begins. It keeps alive as few as it can."""
+
+    def __init__(self, homes: Iterable[Any]) -> None:
+        self._values = {
+            (id(home), name): ref(value) if type(value).__weakrefoffset__ else [value]
+            for home in homes
+            for name, value in list((home if isinstance(home, dict) else vars(home)).items())
+        }
+
+    def was_set(self, it: Variable) -> bool:
+        return (id(it.home), it.name) in self._values
+
+    def was_atom(self, it: Variable) -> bool:
+        first = self._values.get((id(it.home), it.name))
+        return isinstance(first, list) and type(first[0]) in ATOMS
+
+    def is_kept(self, it: Variable) -> bool:
+        first, now = self._values.get((id(it.home), it.name)), it.read()
+        if first is None or not now:
+            return first is None and not now
+        if isinstance(first, list):
+            return first[0] is now["value"]
+        return first() is now["value"] is not None
