@@ -6,6 +6,6 @@ A tester, which is a model, found it. The loop added a checking hook after its f
 
 **Fix.** One that must be true, or over a bound, for the hook to be added is no flag: clearing it could not bring the hook back.
 
-**Limits.** A count that is compared by `==` is still taken for a flag.
+**Limits.** What `on_failure` sets is no flag either (`test_a_count_of_failures_is_no_flag`). A count that the loop itself keeps, and compares by `==`, is still taken for one: it looks like a count of tries, which must be cleared.
 
 **Test.** `test_a_count_that_lets_a_hook_be_added_is_no_flag`, in `tests/torch_backend/test_reached.py`.

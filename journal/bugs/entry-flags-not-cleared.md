@@ -4,6 +4,12 @@
 
 **Cause.** Only added entries of exact types are flags.
 
-**Fix.** None was tried.
+**Fix.** No further kind of flag is looked for. `client/torch/repeats.py` notes the hooks, layers, parameters and parameter groups that each try gains. A repeat that does not gain them raises, before its commit if the try had failed before that. So it does not matter how the flag is kept.
 
-**Test.** `test_a_flag_in_a_defaultdict_or_taken_from_a_set_is_put_back` in `tests/torch_backend/test_reached_edges.py`.
+**Not built.** Refusing as the hook is first added. Nothing shows then whether a flag or the step's number has decided.
+
+**Limits.** A try that fails after setting such a flag, and before adding its hook, shows nothing.
+
+**Cost.** Such a program ends at that failure, even if its hook only logs. Each step walks the model's layers once more.
+
+**Test.** `test_a_step_that_does_not_add_a_part_again_is_refused` in `tests/torch_backend/test_repeats.py`. It replaces two expected failures, which asked for the flag to be cleared.

@@ -4,6 +4,6 @@
 
 **Cause.** Digests were compared though the spare lacked a flag that began on the class.
 
-**Fix.** They are not compared then. The cost is that such a spare again takes a second mask for the first.
+**Fix.** They are not compared then.
 
 **Test.** `test_survivors_and_spares_agree` in `tests/torch_backend/test_reached_edges.py`.

@@ -4,6 +4,6 @@
 
 **Cause.** Only new tensors are guarded.
 
-**Fix.** None was tried.
+**Fix.** Given tensors are guarded too. What is exempt is the node that a tensor's base had before the loop, and no longer the tensor.
 
 **Test.** `test_a_graph_that_grows_in_place_across_steps_is_refused` in `tests/torch_backend/test_reached_edges.py`.

@@ -8,7 +8,7 @@ The model that fixed [the case with a handle](hook-twice-on-spare.md) listed the
 
 **Not built.** Giving a spare the flag. The same block may set up other things, which the spare would then skip.
 
-**Limits.** The flag is found in the function that adds the hook, or in one that calls that function by name. `test_a_flag_that_is_two_calls_from_its_hook_is_cleared` is expected to fail.
+**Limits.** The flag is found in the function that adds the hook, or in one that calls that function by name. With any other, [the repeated step raises](entry-flags-not-cleared.md).
 
 **Cost.** A spare cannot tell a flag from a program that means to add a second hook. Such a program is refused if a failure falls between its first and its second.
 

@@ -9,7 +9,7 @@ What cannot be pickled there is left alone and not refused, because ordinary hoo
 
 **Not built.** Telling a log from state by how the hook uses it. A list that a hook only appends to may be summed into the loss.
 
-**Limits.** The globals of installed packages are not followed. Nor are those of a hook that the loop adds, unless the call that adds it names or defines it. `test_the_globals_of_a_hook_that_the_loop_looks_up_are_put_back` is expected to fail.
+**Limits.** The globals of installed packages are not followed.
 
 **Cost.** What a hook collects is copied in each step. A flag by which a hook injects one fault is put back too, so it must be kept in a file.
 

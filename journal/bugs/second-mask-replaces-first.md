@@ -4,7 +4,7 @@ A tester, which is a model, found it. The loop added one function with two masks
 
 **Cause.** Hooks were told apart only by their numbers and strings.
 
-**Fix.** A hook's other arguments are digested when it is added, so a later change to them does not matter. A spare that lacks a flag still takes the two for one.
+**Fix.** A hook's other arguments are digested when it is added, so a later change to them does not matter. A spare takes the two for one only if it lacks a flag that guards the very call (the case `AddsTwoMasksBesideAFlag`).
 
 **Cost.** That digest, for each hook that the loop adds to a module, an optimizer or a leaf.
 

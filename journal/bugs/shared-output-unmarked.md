@@ -13,3 +13,6 @@ Marking after it ends would erase its result, or write to a tensor that the prog
 **A try that was undone.** The last reader marked the output just before it succeeded, since the program may not write there until then. But a reader of one half keeps the program off only that half.
 A tester's broadcast into the other half returned, and then turned into NaNs. Marking only the reader's bytes would still leave old bytes at the error, which is the bug.
 `test_a_readers_end_marks_no_later_result` shows the loss.
+
+**A second try.** PyTorch can give the output's storage new memory, so that the reader keeps the old bytes and the tensor shows the mark. But a numpy array that shares the storage stays on the old memory:
+after the swap, a write to the tensor no longer reached it. That is a new wrong answer, with no error.

@@ -6,6 +6,6 @@ A tester, which is a model, found it. The weights were wrong, with no error.
 
 **Fix.** A number that is the `id` of a given object is saved as that object's path.
 
-**Limits.** That does not cover a `data_ptr()`, or the `id` of an object that the loop made.
+**Limits.** The same goes for a given tensor's `data_ptr()` (the case `in_a_table_by_address`). It does not cover the `id` of an object that the loop made.
 
 **Test.** `HasLibraryHelpersAndTablesById`, in `tests/torch_backend/`.

@@ -125,7 +125,21 @@ class DerivesFromACount(Trainer):
         return super().run(number)
 
 
-@pytest.mark.parametrize("kind", [HooksAChangingTensor, KeepsItsBatch, DerivesFromACount])
+class AddsTwoMasksBesideAFlag(Trainer):
+    is_doubling, hook = False, test_reached.Phases.hook
+
+    def run(self, number):
+        if number in (1, 3):
+            self.model.register_forward_hook(partial(scale, torch.tensor(number + 1)))
+        if not self.is_doubling:
+            self.model.register_forward_hook(double)
+            self.is_doubling = True
+        return super().run(number)
+
+
+@pytest.mark.parametrize(
+    "kind", [HooksAChangingTensor, KeepsItsBatch, DerivesFromACount, AddsTwoMasksBesideAFlag]
+)
 def test_survivors_and_spares_agree(kind):
     test_reached.test_survivors_and_spares_agree_with_the_plain_trainer(kind)
 

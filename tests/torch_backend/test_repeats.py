@@ -183,3 +183,28 @@ def test_a_hook_may_not_depend_on_its_change_to_what_is_not_put_back(steps, name
             with step:
                 model(noise[1] + installed.draw(1))
                 waiting.get()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no try has added the hook")
+def test_a_failure_between_a_hidden_flag_and_its_hook_loses_no_hook(steps):
+    def equip():
+        while errors:
+            raise errors.pop()
+        attach(model, double)
+
+    model, errors, add = nn.Identity(), [CollectiveError("lost")], once(equip)
+    for step in steps({}, model=model):
+        with step:
+            add()
+    assert model(1) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a count of tries")
+def test_a_count_of_failures_that_the_loop_keeps_is_no_flag(steps):
+    model, failures = nn.Identity(), 0
+    for step in steps({1: 1}, model=model):
+        with step:
+            if failures == 2:
+                model.register_forward_hook(double)
+        failures += not step.committed
+    assert failures == 1

@@ -429,3 +429,17 @@ def test_the_globals_of_a_hook_that_the_loop_looks_up_are_put_back():
     model(0)
     load(saver, images)
     assert not LOOKUPS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells the two apart")
+def test_a_spare_binds_a_later_hook_to_the_right_twin():
+    def run(images):
+        gains = Gain(), Gain()
+        saver = saver_of(model := nn.Identity())
+        gains[0].factor = 1
+        load(saver, images) if images else model.register_forward_hook(gains[0].weigh)
+        images, gains[0].factor = save(saver), 2
+        return images, model(1)
+
+    images, expected = run(None)
+    assert run(images)[1] == expected

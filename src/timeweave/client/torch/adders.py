@@ -53,22 +53,27 @@ class Adder(NamedTuple):
             elif self._adds(step):
                 start = place_of(step)
 
-    def tested(self) -> Iterator[Variable]:
-        """The variables in the conditions that skip such a call, or return before it."""
+    def tested(self) -> Iterator[tuple[Variable, range]]:
+        """The variables in the conditions that skip such a call, or return before it.
+
+        Each comes with the offsets of the code that those conditions guard.
+        """
         steps = list(dis.get_instructions(self.code))
         for call in filter(self._adds, steps):
             yield from self._tested_for(call, steps)
 
     def _tested_for(
         self, call: dis.Instruction, steps: list[dis.Instruction]
-    ) -> Iterator[Variable]:
-        lines = set[int]()
+    ) -> Iterator[tuple[Variable, range]]:
+        lines, guarded = set[int](), range(len(self.code.co_code))
         needed = set[str]()  # to be true, so that clearing one would not bring the hook back
         jumps = [it for it in steps if "_IF_" in it.opname and it.offset < call.offset]
         for jump in jumps:
             skipped = (it for it in steps if jump.offset < it.offset < jump.argval)
             if any(it is call or it.opname.startswith("RETURN") for it in skipped):
                 lines.add(place_of(jump)[0])
+                end = jump.argval if jump.argval > call.offset else guarded.stop
+                guarded = range(jump.offset, end)
             if jump.opname.endswith("IF_FALSE") and call.offset < jump.argval:
                 needed.add(_subject(steps[: steps.index(jump)]))
         tests = (it for it in steps if place_of(it)[0] in lines and it.opname.startswith("LOAD"))
@@ -78,11 +83,11 @@ class Adder(NamedTuple):
             if not (fields := variable.read()):
                 continue  # a flag has a value before the loop
             if (it := fields["value"]) is True or name not in needed:
-                yield variable
+                yield variable, guarded
             is_plain = access_to(it.__class__) is ATTRIBUTES and not isinstance(it, TRAINED)
             if is_plain and hasattr(it, "__dict__"):
                 flags = (each for each in names if each not in needed or vars(it).get(each) is True)
-                yield from (Variable(it, attribute) for attribute in flags)
+                yield from ((Variable(it, attribute), guarded) for attribute in flags)
 
     def _adds(self, step: dis.Instruction) -> bool:
         is_name = step.opname.startswith("LOAD") and step.opname != "LOAD_CONST"
@@ -137,9 +142,13 @@ class Flags:
 
     def __init__(self, adders: Iterable[Adder], saved: Container[int]) -> None:
         """`saved` has the ids of the collections that a load puts back whole."""
-        self.lacking: set[str] = set()  # the paths of those that were set only in a loaded image
-        self.absent: set[str] = set()  # likewise, of those that began with no value of their own
-        tested = [(f"{at.path}/{it.name}", it, it.read()) for at in adders for it in at.tested()]
+        self._lacking: set[str] = set()  # the paths of those that were set only in a loaded image
+        self._absent: set[str] = set()  # likewise, of those that began with no value of their own
+        found = [
+            (f"{at.path}/{it.name}", it, at.code, span) for at in adders for it, span in at.tested()
+        ]
+        self._guards = [(path, code, span) for path, _, code, span in found]
+        tested = [(path, it, it.read()) for path, it, *_ in found]
         self._given = [each for each in tested if _is_clear(each[2])]
         self._collections = [
             (path, it, given["value"].copy())
@@ -153,11 +162,24 @@ class Flags:
         paths = {path for path, it, given in self._given if _is_set(it, given)}
         return sorted(paths.union(*(_set_entries(*each) for each in self._collections)))
 
+    def lacking_here(self) -> tuple[bool, bool]:
+        """Whether a lacking flag guards the running code, and whether an absent one does."""
+        places = [(frame.f_code, frame.f_lasti) for frame, _ in walk_stack(sys._getframe())]
+        paths = {
+            path
+            for path, code, span in self._guards
+            if any(running is code and offset in span for running, offset in places)
+        }
+        lacking, absent = (
+            paths & set(map(_variable_of, it)) for it in (self._lacking, self._absent)
+        )
+        return bool(lacking), bool(absent)
+
     def beside(self, callback: Callable[[Any], object], error: Exception) -> None:
         """Runs the program's handler of a failure. What that sets is no flag."""
         before = self.get()
         callback(error)
-        own = {"/".join(path.split("/")[:2]) for path in {*self.get()} - {*before}}
+        own = set(map(_variable_of, {*self.get()} - {*before}))
         self._given = [each for each in self._given if each[0] not in own]
         self._collections = [each for each in self._collections if each[0] not in own]
 
@@ -165,14 +187,14 @@ class Flags:
         paths = set(saved)
         for path, it, given in self._given:
             if path in paths and not _is_set(it, given):
-                (self.lacking if given else self.absent).add(path)
+                (self._lacking if given else self._absent).add(path)
             elif path not in paths and _is_set(it, given):
                 it.write(given)
                 if isinstance(value := given.get("value"), COLLECTIONS):
                     value.clear()
         for path, it, first in self._collections:
             entries = _set_entries(path, it, first)
-            self.lacking |= {each for each in paths - entries.keys() if each.startswith(f"{path}/")}
+            self._lacking |= {it for it in paths - entries.keys() if it.startswith(f"{path}/")}
             for key in reversed([key for each, key in entries.items() if each not in paths]):
                 if type(held := it.read()["value"]) is set:
                     held.remove(key)
@@ -180,6 +202,10 @@ class Flags:
                     held[key] = first[key]
                 else:
                     del held[key]
+
+
+def _variable_of(path: str) -> str:
+    return "/".join(path.split("/")[:2])
 
 
 def _set_entries(path: str, it: Variable, first: Any) -> dict[str, Any]:

@@ -39,8 +39,7 @@ class Hook(NamedTuple):
 
 class Handles:
     def __init__(self) -> None:
-        self.lacking_flags: set[str] = set()
-        self.absent_flags: set[str] = set()  # see `Flags.absent`
+        self.lacking_flags = lambda: (False, False)  # see `Flags.lacking_here`
         self.added = Counter[object]()  # by name, until its reader clears it
         self.on_hook: Callable[[Any], object] = id  # which is given each that is added
         self._first: dict[Any, int] = {}  # the first key of each kind of hook in each table
@@ -93,10 +92,11 @@ class Handles:
             if _kind(old) != _kind(new):
                 continue
             is_same = _held(old, int, float) == _held(new, int, float)
-            if not (self.lacking_flags or self.absent_flags):
+            is_lacking, is_absent = self.lacking_flags()
+            if not (is_lacking or is_absent):
                 is_same &= self._loaded[key].digest in (None, digest)
             is_second = not (is_same or key in self._renewed or _may_change(new))
-            is_added = key in table and is_second and not self.lacking_flags
+            is_added = key in table and is_second and not is_lacking
             is_replaced = key not in table and (self._loaded[key].has_handle or not is_second)
             if is_added or is_replaced:
                 pass  # a spare does the same

@@ -104,8 +104,7 @@ class Saver:
         self._bulk = reach.bulk
         self.flags = flags = Flags(adders, self._contents.paths)
         self.uses, self.repeats = self._contents.uses, Repeats(self._contents)
-        self._contents.handles.lacking_flags = flags.lacking
-        self._contents.handles.absent_flags = flags.absent
+        self._contents.handles.lacking_flags = flags.lacking_here
         self._unkept, self._late = reach.unkept, Latecomers(reach, self._contents)
         self._contents.handles.on_hook = self._late.note
         self._bulk.check()

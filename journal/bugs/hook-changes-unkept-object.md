@@ -1,0 +1,13 @@
+# A hook's queue, data set or installed object was neither put back nor refused
+
+**Found by** a model, by reading the code.
+
+**Cause.** The search passes over these, since most belong to the process.
+
+**Fix.** `client/torch/unkept.py` wraps the methods of theirs that a hook names. It raises if a hook takes from a queue, or if its call changes the numbers of an object from which it also takes a value.
+
+**Not built.** Comparing them after each step. The loop's own use of a data set or a logger would be refused.
+
+**Limits.** A change that C code makes, or that lies deeper than the object's attributes and their dicts, is not seen.
+
+**Test.** `test_a_hook_may_not_depend_on_its_change_to_what_is_not_put_back` in `tests/torch_backend/test_repeats.py`.
