@@ -172,6 +172,8 @@ class Installed:
 def test_a_hook_may_not_depend_on_its_change_to_what_is_not_put_back(steps, name):
     def hook(layer, rows, out):
         waiting.put(out)
+        waiting.put(out)
+        waiting.get_nowait()
         logger.draw(1)
         out += waiting.get() if name == "waiting" else 0
         return out + noise[name == "noise"] + installed.draw(name == "installed")

@@ -87,6 +87,17 @@ def in_a_table_by_address(model):
     model.register_forward_hook(hook)
 
 
+def in_a_number_that_is_set_with_a_lock_of_the_loops(model):
+    def step(number):
+        nonlocal strength, lock
+        if number == 1:
+            strength, lock = 2, threading.Lock()
+
+    strength, lock = 1, None
+    model.register_forward_hook(lambda *given: given[2] * strength)
+    return step
+
+
 class Gain:
     def __init__(self):
         self.seen = []

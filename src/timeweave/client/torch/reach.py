@@ -151,19 +151,31 @@ class Reach:
             for name in sorted(names & {*cells, *code.co_names}):
                 if (id(cells.get(name, outer)), name) in notes and code not in self._running:
                     companions.note(code)
-                    for other, way, _ in companions.partners(code, name):
+                    for other, way in companions.partners(code, name):
                         if other in cells or way == "GLOBAL":
-                            self._variable(code.co_qualname, cells.get(other, outer), other, False)
+                            self._pair(code, name, Variable(cells.get(other, outer), other), way)
+        was_set = self._first.was_set if self._is_late else Variable.read
         for frame in self._frames:
             code = frame.f_code
             shared = {name for name in code.co_names if (id(frame.f_globals), name) in notes}
             for name in sorted(shared | names & {*code.co_cellvars, *code.co_freevars}):
-                for other, way, is_tested in companions.partners(code, name):
-                    home = frame if way in ("FAST", "DEREF") else frame.f_globals
-                    was_set = self._first.was_set if self._is_late else Variable.read
-                    if is_tested or was_set(Variable(home, other)):  # else it lasts for one step
-                        companions.pair(code, other, way)
-                        self._variable(code.co_qualname, home, other, False)
+                for other, way in companions.partners(code, name):
+                    partner = Variable(
+                        frame if way in ("FAST", "DEREF") else frame.f_globals, other
+                    )
+                    if companions.is_tested(name, code) or was_set(partner):
+                        self._pair(code, name, partner, way)
+
+    def _pair(self, code: CodeType, name: str, partner: Variable, way: str) -> None:
+        """A spare makes a partner that it lacks only if the number's old value tells it to."""
+        companions, home = self._contents.companions, partner.home
+        is_named = any(
+            type(it) is Variable and it.name == partner.name for it in self._seen.values()
+        )
+        if not (is_named or companions.is_tested(name, code, *self._running)):
+            companions.loose.add(partner.name)
+        companions.pair(code, partner.name, way)
+        self._variable(code.co_qualname, home, partner.name, is_followed=False)
 
     def _later_hooks(self, adder: Adder) -> None:
         """The variables of one that the loop may add are needed as they are now."""

@@ -37,7 +37,7 @@ MOST_ITEMS = 64  # that are compared, of a collection in an attribute
 class Unkept:
     def __init__(self) -> None:
         self._objects: dict[int, tuple[str, Any]] = {}  # by id, with their paths
-        self._codes: set[CodeType] = set()  # of the hooks
+        self._codes: dict[CodeType, list[range]] = {}  # with the calls whose results they drop
         self._asked: set[str] = set()  # the names from which those take a value
         self._methods: set[tuple[type, str]] = set()
         self._wrappers: ExitStack | None = None  # while it is watching
@@ -47,11 +47,13 @@ class Unkept:
             self._objects[id(it)] = path, it  # not so a writer or a progress bar
 
     def note_code(self, code: CodeType) -> None:
-        self._codes.add(code)
         pairs = list(pairwise(dis.get_instructions(code)))
         calls = [(it, then) for it, then in pairs if it.opname.startswith(("CALL", "BINARY"))]
         called = {place_of(it) for it, _ in calls}
         told = {place_of(it) for it, then in calls if then.opname == "POP_TOP"}
+        self._codes[code] = [
+            range(it.offset, then.offset) for it, then in calls if then.opname == "POP_TOP"
+        ]
         for it, then in pairs:
             is_used = place_of(it) in called or then.opname == "LOAD_ATTR"
             if is_used and type(it.argval) is str and place_of(it) not in told:
@@ -85,8 +87,11 @@ class Unkept:
             if torch.compiler.is_dynamo_compiling() or id(it) not in self._objects:
                 return plain(it, *given, **named)
             path, caller = self._objects[id(it)][0], sys._getframe(1).f_code
+            offset = sys._getframe(1).f_lasti
             if caller not in self._codes or not self._matters(path, it, name):
                 return plain(it, *given, **named)
+            if isinstance(it, Queue) and any(offset in call for call in self._codes[caller]):
+                return plain(it, *given, **named)  # as a log drops its oldest line
             if not isinstance(it, Queue):
                 before, result = dict(_marks(it)), plain(it, *given, **named)
                 now = dict(_marks(it))
