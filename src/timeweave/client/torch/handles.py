@@ -39,7 +39,7 @@ class Hook(NamedTuple):
 
 class Handles:
     def __init__(self) -> None:
-        self.lacking_flags = lambda: (False, False)  # see `Flags.lacking_here`
+        self.lacking_flags: Callable[[], tuple[bool, bool]] = lambda: (False, False)  # see `Flags`
         self.added = Counter[object]()  # by name, until its reader clears it
         self.on_hook: Callable[[Any], object] = id  # which is given each that is added
         self._first: dict[Any, int] = {}  # the first key of each kind of hook in each table
