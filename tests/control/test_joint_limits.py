@@ -228,6 +228,20 @@ def test_it_waits_too_while_another_still_runs_on_its_larger_part(manned):
     assert late.next_version() == first.version
 
 
+def test_and_so_does_one_that_gets_its_direct_schedule_in_the_same_orders(manned):
+    in_a_line(manned)
+    keys = PlanKey("reduce-scatter", 60 << 16), PlanKey("all-to-all", 960, True, direct=True)
+    first, late = (manned.root("job", manned.hosts[:4], *keys) for _ in range(2))
+    first.in_use = [first.next_version()]
+    manned.settle()
+    assert first.sync().assignments[1].version
+    late.sync(), first.next_version(), manned.settle()
+    assert [bool(it.version) for it in late.sync().assignments] == [False, True]
+    first.in_use = [first.sync().assignments[0].version]
+    first.sync()
+    assert [late.next_version()] == first.in_use
+
+
 def test_groups_whose_sums_could_never_fill_a_buffer_keep_one_schedule(manned):
     in_a_line(manned)
     key = PlanKey("reduce-scatter", 1 << 10)

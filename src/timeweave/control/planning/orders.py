@@ -107,11 +107,13 @@ class Orders:
             return served.orders
         cluster, active = self._cluster, self._assignments.active.get(served.job)
         offered, assignments = self._groups.offered.get(name, {}), []
+        in_use = served.group.in_use
+        # With no direct schedule to go on with, a wait for room could fail its call.
+        can_wait = in_use or any(key.direct and need.plan for key, need in served.needs.items())
         for key in served.group.keys:
             need = served.needs.get(key)
             version = need.plan.version if need and need.plan else offered.get(key, "")
-            in_use = served.group.in_use  # with none, it has no direct schedule to wait on
-            if need and need.lacks_room and in_use and not (offered.get(key) or version in in_use):
+            if need and need.lacks_room and can_wait and not (offered.get(key) or version in in_use):
                 version = ""
             error = need.error if need and need.hopeless and not version else ""
             assignments.append(Assignment(key, version, error))
