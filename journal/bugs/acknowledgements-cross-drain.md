@@ -10,4 +10,7 @@ Found by the model that [moved the frames off it](ecmp-ignores-drain.md).
 
 **Cost.** One more connection for each strand, a few probes, and two new datagrams.
 
+**Given up: probes and datagrams.** Only a packet that is sent can show a port's path, so no search for ports that avoid a link can itself avoid it. Datagrams hash apart from
+connections, and would need a search of their own, with more such probes. That was not built. `test_no_probe_crosses_a_spared_cable` is expected to fail.
+
 **Test.** `test_strands_leave_a_spared_cable_both_ways`.

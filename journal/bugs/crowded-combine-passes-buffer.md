@@ -8,4 +8,6 @@ memory that it needs.
 **Not fixed.** Even, hot-spot and strided routings all stayed inside the buffer. Counting laps for the worst case would give every large combine about
 seven times as many, and that was not tried. Exchanging each host's fullest lap would take a further step.
 
-**Test.** `tests/protocol/test_crowded_combine.py`, which is expected to fail.
+**Later.** [A shuffle](crowded-combine.md) left it to chance.
+
+**Test.** The last in `tests/protocol/test_crowded_combine.py`, which is expected to fail.

@@ -17,4 +17,7 @@ the laps as a random one would.
 
 **Cost.** A few multiplications for each token of a large combine.
 
+**Given up.** A routing that is made to match one call's shuffle still holds 1.6 times the room: `test_sums_wait_inside_the_buffer_though_their_routing_matches_the_shuffle` is expected to fail.
+Failing such a call would keep the buffer, but trade a little memory for a failed step.
+
 **Test.** `tests/protocol/test_crowded_combine.py`.

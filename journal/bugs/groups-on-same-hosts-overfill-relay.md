@@ -15,7 +15,13 @@ Nor do these rules apply to a job whose calls could never fill a buffer, which w
 **Measured** with `python -m benchmarks.group_limits`, in single runs on three busy cores. The relay now grows by 1.3 to 1.8 times a buffer of 16 MiB, and by 0.6 of one of 64 MiB.
 With a buffer of 2 MiB it still grows by 27 MiB. So about 3 MiB for each group seems not to depend on the buffer, and I did not trace it.
 
-**Still open.** A group with no schedule in use does not wait, since it would fail if the replans took 28 s. Nobody waits for a pinned plan, or one whose replan failed. A group for which no schedule fits its part gets the whole.
+**Measured again.** Eight groups used 0.81 to 0.95 of the ceiling. The relay grew by 0.87 to 0.97 of a buffer of 16 MiB, and with calls of 8 MiB by 6.6 times one of 2 MiB.
+There each group had its eighth. Of the 13 MiB, the pump's frames of all kinds took about 5, and one schedule's tables 1.4. The rest was not traced.
+
+**A group that calls at once** had reported no schedule in use, and so did not wait, though its direct schedule came in the same orders. It now does:
+`test_and_so_does_one_that_gets_its_direct_schedule_in_the_same_orders`. The other cases were given up, since a wait could fail their calls.
+
+**Still open.** A group with no direct schedule does not wait, since it would fail if the replans took 28 s. Nobody waits for a pinned plan, or one whose replan failed. A group for which no schedule fits its part gets the whole.
 
 **Cost.** In a job with large sums, idle groups shrink the others' parts too, and a new group's first such call can wait 5 s.
 

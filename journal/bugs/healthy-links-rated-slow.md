@@ -14,7 +14,15 @@ less than its pace asks, which is the coordinator's sign of a slow link. At that
 | Only for the controllers to hear of a fall to over half | 0, 0, 2 | Uplinks that really had 60% and 85% were never named: senders' reflexes keep their queues short |
 
 **Seen since.** In one such run, all 25 wrong falls came from the shortest window, of three rounds. Their late frames had mostly waited 1 to 5 ms, far longer than a full queue,
-which suggests TCP's repeats. A longer window was not tried: the step has only six rounds, so no slow link would be named in it.
+which suggests TCP's repeats. The step has only six rounds.
+
+**Tried since.** A first fall to over half needed a longer window. Without that, three seeds named 5, 11 and 12 healthy links.
+
+| Rounds | Healthy links named | Why it lost |
+|---|---|---|
+| 4 | 3, 3, 2 | Some are still named |
+| 6 | 1, 0, 0 | An uplink at 60% was missed, and a healthy one was rated at 27% in its place |
+| 6, for ports only | 2, 4, 2 | The blame moved to uplinks, and a port at 60% was missed |
 
 **To try.** The coordinator does not know which of a host's frames were held back by the tree and not by a window. Reports could say so, and `offered` leave those out.
 

@@ -146,6 +146,24 @@ def test_strands_leave_a_spared_cable_both_ways(tmp_path, monkeypatch):
     simulated(scenario, leaves(2, 2, 3), tmp_path)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a probe can tell a port's path")
+def test_no_probe_crosses_a_spared_cable(tmp_path, monkeypatch):
+    def probe(fabric, flow, hops, wait_s, send=HashedFabric._probe):
+        crossed.update(fabric.route(flow)[:hops])
+        return send(fabric, flow, hops, wait_s)
+
+    async def scenario(fabric, routes):
+        cable = frozenset([routes[0][1], routes[0][1] ^ 1])
+        for host in fabric.hosts:
+            sparing.Sparing(host, Strands(), None, None).spare(cable)
+        await asyncio.sleep(10)
+        assert not crossed & cable
+
+    crossed = set()
+    monkeypatch.setattr(HashedFabric, "_probe", probe)
+    simulated(scenario, leaves(2, 2, 3), tmp_path)
+
+
 def test_no_message_harms_an_agent(tmp_path):
     async def scenario(fabric, routes):
         asyncio.get_running_loop().set_exception_handler(

@@ -10,6 +10,7 @@ import pytest
 
 from tests.survey.test_survey import leaves
 from timeweave.model.groups_file import GroupsEntry, mix_of
+from timeweave.model.topology import Host, Link, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan import api
 from timeweave.plan.gather import timing
@@ -59,3 +60,32 @@ def test_groups_on_their_shares_leave_time_for_the_later_ones_first_schedules(mo
     assert clock.now_s <= 30
     shares.plan_on_shares(mix_of(job, kinds, Path()), Options(deadline=130))
     assert 120 < clock.now_s <= 130
+
+
+def gathers_on_a_ring():
+    hosts = tuple(Host(f"h{n}", ranks=8) for n in range(4))
+    ring = Topology(hosts, tuple(Link(f"h{n}", f"h{(n + 1) % 4}", 100) for n in range(4)))
+    job = Workload(ring, "all-to-all", (0, 1, 2, 3), (8,) * 4, 1 << 20)
+    return mix_of(job, [GroupsEntry("all-gather", stride=8, size=64 << 20)], Path())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every group needs a schedule")
+def test_groups_keep_to_a_limit_that_their_first_schedules_would_pass(monkeypatch):
+    def flood(*arguments, real=timing.flood):
+        clock.now_s += 1
+        return real(*arguments)
+
+    clock = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s)
+    for module in shares, sys.modules[Options.__module__]:
+        monkeypatch.setattr(module, "time", clock)
+    monkeypatch.setattr(timing, "flood", flood)
+    shares.plan_on_shares(gathers_on_a_ring(), Options(deadline=4))
+    assert clock.now_s <= 5
+
+
+def test_no_group_is_timed_on_a_sliver_of_the_buffers(monkeypatch):
+    """That alone can take longer than the limit, though no group's real share is so small."""
+    mix, timed = gathers_on_a_ring(), []
+    monkeypatch.setattr(shares, "_plan_call", lambda workload, *_: timed.append(workload))
+    shares._owed_s(mix, Options(deadline=np.inf))
+    assert {it.topology.relay_buffer.min() for it in timed} == {mix.topology.relay_buffer.min()}

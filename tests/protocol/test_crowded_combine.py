@@ -3,8 +3,10 @@
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from tests.protocol.test_experts import combined, whole_routing
+from timeweave.protocol.exchange.experts import call
 from timeweave.protocol.tuning import GOLDEN
 
 TOKENS, TOP_K, ROW_BYTES = 4096, 32, 32
@@ -30,4 +32,20 @@ def most_waiting_bytes(routed):
 
 def test_sums_wait_inside_the_buffer_when_their_tokens_all_fall_in_one_lap():
     waiting, room = most_waiting_bytes(np.arange(TOKENS) * GOLDEN % 1 < 0.02)
+    assert waiting <= room
+
+
+def shuffled(number):
+    """As in native/trees.c, with a key of 0."""
+    for _ in range(3):
+        number = number * 0x2545F4914F6CDD1D % (2 * TOKENS)
+        number ^= number >> (TOKENS.bit_length() + 1) // 2
+    return number if number < TOKENS else shuffled(number)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lap gets the room that it needs")
+def test_sums_wait_inside_the_buffer_though_their_routing_matches_the_shuffle(monkeypatch):
+    monkeypatch.setattr(call, "xxh3_64_intdigest", lambda _: 2)  # the first host's key is then 0
+    phases = np.array([shuffled(it) for it in range(TOKENS)]) * GOLDEN % 1
+    waiting, room = most_waiting_bytes(phases < 0.02)
     assert waiting <= room

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.testbed.meter import two_racks
-from timeweave.control.api.why import dead_switches, healed_links
+from timeweave.control.api.why import _add_wiring, dead_switches, healed_links
 from timeweave.control.groups.slowness import Slowness
 from timeweave.control.state.twins import twins_of
 from timeweave.model.topology import Host, Link, Switch, Topology
@@ -48,6 +48,16 @@ def test_processors_are_blamed_only_when_an_agent_has_stalled(known, words):
     (cause,) = causes(Why(STEP, 0, **{"stalls": {}} | known))
     assert words in cause.words
     assert ("processors" in cause.words) == ("stalls" in known)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="losses are counted only by host")
+def test_a_link_that_only_loses_packets_is_named():
+    leader, links = Mock(), np.arange(len(two_racks().rate))
+    leader.cluster = Mock(topology=two_racks(), factors=np.ones(len(links)))
+    leader.telemetry.obstacles.return_value = []
+    why = Why(STEP, 0, {}, losses={"a": 0.05})
+    _add_wiring(why, Mock(facts=Mock(used=links, load=(links, np.ones(len(links))))), leader)
+    assert "a->L" in causes(why)[0].words
 
 
 def test_a_switch_is_dead_once_most_of_its_cables_are():

@@ -1,12 +1,13 @@
 """A step that waits for its part of a ceiling is not stuck, and hides no step that is."""
 
+from collections import Counter
 from dataclasses import replace
 
 import numpy as np
 import pytest
 
 from tests.simulation import experts
-from tests.simulation.job import Controller, Job, Version
+from tests.simulation.job import Controller, Job, Version, require
 from tests.simulation.network import Network
 from timeweave.model.experts import Experts
 from timeweave.model.topology import Host, Link, Switch, Topology
@@ -52,6 +53,20 @@ def test_groups_that_need_under_20_s_for_a_frame_each_keep_to_the_ceiling():
     jobs = [Job(network, 2, lambda _: CEILING // 4, group=f"world/{n}") for n in range(72)]
     assert failures(jobs) == {""}
     assert 0.8 < len(jobs) / max(job.steps[1].duration_s for job in jobs) < 1.15
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no step pays for its statuses")
+def test_the_datagrams_of_many_small_dispatches_keep_to_the_ceiling_too(monkeypatch):
+    def carry(links, size, *rest):
+        carried.update(dict.fromkeys(links[:1], size))
+        Network.carry(network, links, size, *rest)
+
+    monkeypatch.setattr(experts, "EXPERTS", kind := Experts(2, 2, 4, 256))
+    network, carried = capped_pair(size=kind.size(2), varying=True, experts=kind), Counter()
+    network.carry, groups = carry, (f"world/{n}" for n in range(40))
+    jobs = [experts.TokenJob(network, 3, lambda _: "dispatch", group=it) for it in groups]
+    require(failures(jobs) == {""}, "a step failed")
+    assert max(carried[0], carried[1]) / network.now / CEILING < 1.15
 
 
 @pytest.mark.parametrize(("count", "token_bytes"), [(60, 28 << 10), (12, 112 << 10)])

@@ -113,7 +113,12 @@ class Orders:
         for key in served.group.keys:
             need = served.needs.get(key)
             version = need.plan.version if need and need.plan else offered.get(key, "")
-            if need and need.lacks_room and can_wait and not (offered.get(key) or version in in_use):
+            if (
+                need
+                and need.lacks_room
+                and can_wait
+                and not (offered.get(key) or version in in_use)
+            ):
                 version = ""
             error = need.error if need and need.hopeless and not version else ""
             assignments.append(Assignment(key, version, error))

@@ -89,7 +89,8 @@ def plan_on_shares(mix: Mix, options: Options, may_give_up: bool = False) -> Mix
 def _owed_s(mix: Mix, options: Options) -> np.ndarray:
     """For each call, about how long it and all later ones take to get any schedule at all.
 
-    One call of each kind is timed, twice, since the first try may have to load code.
+    One call of each kind is timed, twice, since the first try may have to load code. It gets whole
+    buffers, since an even part of those can take far longer to plan for than any real share.
     """
     if options.deadline is None:
         return np.zeros(len(mix.calls))
@@ -99,7 +100,7 @@ def _owed_s(mix: Mix, options: Options) -> np.ndarray:
     for kind, workload in 2 * list(samples.items()):
         if (began_s := time.monotonic()) < options.deadline:
             with suppress(InputError):
-                even = _on_share(workload, mix.rate / count, mix.topology.relay_buffer // count)
+                even = _on_share(workload, mix.rate / count, mix.topology.relay_buffer)
                 _plan_call(even, replace(at_once, progress=api.NO_OPTIONS.progress), 0)
             took_s[kind] = MARGIN * (time.monotonic() - began_s)
     return np.cumsum([took_s.get(call.kind, 0.0) for call in reversed(mix.calls)])[::-1]
