@@ -10,10 +10,11 @@ import numpy as np
 from timeweave.model.mix import Mix, MixSchedule
 from timeweave.model.topology import BYTES_PER_S_PER_GBPS
 from timeweave.model.units import format_time
-from timeweave.plan.mix.prices import mix_bound_s
+from timeweave.plan.mix.planner import repriced
+from timeweave.plan.mix.prices import mix_bound_s, price_mix
 from timeweave.report.explanation import LISTED_LINKS, PRICED, Table, upgrade_table
 from timeweave.report.upgrades import Upgrade, rank_changes
-from timeweave.verify.joint_bound import bound_shares_s
+from timeweave.verify.joint_bound import bound_shares_s, joint_bound
 from timeweave.verify.mix import MixVerdict
 
 
@@ -90,12 +91,18 @@ class MixExplanation:
 
 def explain_mix(plan: MixSchedule, verdict: MixVerdict) -> MixExplanation:
     mix, kinds = plan.mix, []
-    for name in dict.fromkeys(call.kind for call in mix.calls):
-        own = Mix(mix.hosts, mix.ranks, tuple(call for call in mix.calls if call.kind == name))
+    entries = {
+        name: Mix(mix.hosts, mix.ranks, tuple(call for call in mix.calls if call.kind == name))
+        for name in dict.fromkeys(call.kind for call in mix.calls)
+    }
+    prices = {name: price_mix(own).price for name, own in entries.items()}
+    plan, verdict = repriced(plan, verdict, price_mix(mix).price, *prices.values())
+    for name, own in entries.items():
+        alone_s = joint_bound(own.workloads, prices[name])
         share_s = float(bound_shares_s(own.workloads, plan.price).sum()) if own.workloads else 0.0
         finish_s = max(verdict.groups[call.name].finish_s for call in own.calls)
         collective = own.calls[0].workload.collective
-        kinds.append(Kind(name, collective, len(own.calls), mix_bound_s(own), share_s, finish_s))
+        kinds.append(Kind(name, collective, len(own.calls), alone_s, share_s, finish_s))
     sends = np.bincount(np.concatenate([each.send_source for each in plan.schedules]), minlength=1)
     messages_s = float(sends.max() - 1) * mix.calls[0].workload.message_cost_s
     if messages_s > verdict.bound_s:

@@ -17,15 +17,18 @@ from timeweave.plan.build import empty_schedule, finish_s
 from timeweave.plan.joint.planner import busy_times_s
 from timeweave.plan.joint.whole import plan_whole
 from timeweave.plan.memory import require_memory
+from timeweave.plan.mix.prices import price_mix
 from timeweave.plan.mix.shares import plan_on_shares
 from timeweave.plan.mix.spacing import spaced
 from timeweave.plan.options import Options
 from timeweave.plan.periodic import may_repeat
+from timeweave.verify.joint_bound import joint_bound
 from timeweave.verify.mix import MixVerdict, verify_mix
 
 # Planning each call on its share takes about a second for every 10,000 calls x links. So where no
 # period may repeat, or latency matters, it is tried in a job of up to so many, above this ratio.
 RIVALLED = (100_000, 1.008), (400_000, 1.02)
+DOUBTED = 1.02  # above this ratio, the bound may be at fault and not the plan
 DELAYED = 1.1  # latency matters if a plan takes so many times what its busiest link needs
 # About what must follow the search, for each of those and each send. It matters only to a deadline.
 CLOSING_S_PER_CALL_LINK, CLOSING_S_PER_SEND = 1e-7, 5e-6
@@ -35,7 +38,26 @@ def plan_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> tuple[MixSchedule, 
     """The result depends only on the arguments, unless `options.deadline` cuts the search short."""
     sends, links = _count_sends(mix, options), len(mix.calls) * len(mix.rate)
     closing_s = CLOSING_S_PER_CALL_LINK * links + CLOSING_S_PER_SEND * sends
-    options, joint = options.leaving(closing_s), None
+    options = options.leaving(closing_s)
+    plan, verdict = _fastest(mix, options, links)
+    if verdict.ratio > DOUBTED and links <= RIVALLED[-1][0] and not options.expired():
+        return repriced(plan, verdict, price_mix(mix, options).price)
+    return plan, verdict
+
+
+def repriced(
+    plan: MixSchedule, verdict: MixVerdict, *prices: np.ndarray
+) -> tuple[MixSchedule, MixVerdict]:
+    """With whichever prices prove the most, by the verifier's own bound."""
+    for price in filter(np.any, prices):  # calls that move nothing have none
+        if (bound_s := joint_bound(plan.mix.workloads, price)) > verdict.bound_s * (1 + 1e-9):
+            plan = replace(plan, price=price)
+            verdict = replace(verdict, bound_s=bound_s, ratio=verdict.finish_s / bound_s)
+    return plan, verdict
+
+
+def _fastest(mix: Mix, options: Options, links: int) -> tuple[MixSchedule, MixVerdict]:
+    joint = None
     if mix.workloads and not options.exact:
         with suppress(InputError):  # the other method says why, if it fails too
             joint = _on_joint_paths(mix, options)
