@@ -11,6 +11,8 @@ Once all have answered, the root voids the votes, and the hosts begin again on t
 A host that only sends is safe, since none of its receivers is whole before it has begun again.
 
 **Still open.** With counts or tokens, a host can receive its whole result while another has not called. That call keeps its version.
+It was given up. With such hosts made to begin again, the simulation finds a step on two versions: that is the planted bug `let_receivers_begin_again`. A sound fix must first take the result back from ranks that
+may be frozen, which would be a new round in the commit.
 
 **Cost.** What was sent ahead, at most 16 MiB for each host, is sent again. That one step takes no shortcut, and may wait a round trip for the table. No message has changed.
 
