@@ -11,7 +11,12 @@ the arrival timeout, which under PyTorch is 30 minutes by default. 0.3.0 does th
 **Fix, in the plain client.** It has no shared store, so such a process tells the controllers its groups' steps every 5 s, and they look for the ring (`client/stuck.py`, `control/groups/rings.py`).
 They store nothing. The backend keeps its own search, since it alone knows of its queued calls. The cost is one weak reference for each wait, and those requests during a wait of over 10 s.
 
-**Open** for messages, under a `Job` while the backend has threads, and with no controller.
+**Fix, for messages and new subgroups.** A message's route is a group, so it is told of like the others. Either end may not have made it yet, as with a subgroup that is made at its first use.
+So a process that waits at a group's first step also lists the members, and one that does not know the group has not called in it. A route with a step open is never needed, since it goes on by itself.
+On real processes both fail after 17 s. The cost: a rank of a launch with no subgroups now also makes those requests, and a ring of messages fails though a timeout of over 17 s would have opened it.
+
+**Open** for PyTorch's messages, which its own search does not count, under a `Job` while the backend has threads, and with no controller. Also for a receive that several ranks could answer,
+which needs none of them alone (`test_three_ranks_that_all_receive_from_any_fail_in_30_s`), and for a new group of over 256 ranks, whose lists would grow with the square.
 
 **No fix is possible** if a process has another thread or a callback. Take two programs that are alike for 30 s, with a thread that sleeps. In one it then makes the missing call, as an asynchronous
 checkpoint does, and in the other it never does. The first has only a late rank, which is owed its arrival timeout, and nothing tells the two apart in time.
@@ -19,5 +24,5 @@ checkpoint does, and in the other it never does. The first has only a late rank,
 **Test.** `tests/client/simulation/test_opposite_orders.py`, which also has those programs that must not fail.
 
 **The first fix failed a healthy group,** as a tester showed: one wait of the ring had ended by its own timeout, and nothing withdrew it. Now every wait must be told of again after the ring is first seen, which costs 6.5 s.
-`test_a_ring_that_a_timeout_has_opened_fails_no_other_group` shows it. The same tester found that a ring through a subgroup which a rank has yet to make is missed. That is open, and no fix was tried.
+`test_a_ring_that_a_timeout_has_opened_fails_no_other_group` shows it. The same tester found that a ring through a subgroup which a rank has yet to make was missed.
 Another tester moved that timeout into those 6.5 s. So a process now also withdraws a wait that has failed.

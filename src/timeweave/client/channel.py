@@ -38,6 +38,7 @@ from timeweave.client.operations import Operation, Programs
 from timeweave.client.pending import Pending, Receipt
 from timeweave.client.resuming import RESUME_S, Resumption
 from timeweave.client.turns import Turns
+from timeweave.client.stuck import Waits
 from timeweave.errors import CollectiveError, TimeweaveError
 from timeweave.model.cause import Cause, Kind
 from timeweave.model.membership import Departure
@@ -135,6 +136,7 @@ class Channel:
         self.on_resumed: Callable[[], object] | None = None  # nor must this
         self._attempt: Resumption | None = None  # while it is RESUMING
         self._kin: _Kin = parent._kin if parent else _Kin()
+        self._waits: Waits = parent._waits if parent else family.waits  # not a route's own family's
         self._all_called = -1  # the last step of which the agent has said so
         self._wishes, self._clocks = _Wishes(), _Clocks()
         self._deadline = Deadline(time.monotonic)
@@ -149,7 +151,7 @@ class Channel:
             agent.attach(seat.attachment())
             if self._is_outdated():
                 agent.send(ipc.Abort("its hosts' agents have restarted", resumable=True))
-        family.waits.add(self)
+        self._waits.add(self)
         self._thread.start()
 
     def get_ready(self) -> None:
@@ -303,9 +305,10 @@ class Channel:
         if self._is_reading:
             raise TimeweaveError("a callback cannot wait for a later call of the same group")
         try:
+            now_s, for_s = time.monotonic(), math.inf if timeout_s is None else timeout_s
+            self._family.standstill.note({self: pending.step}, now_s, for_s)
             if timeout_s is None:
-                self._family.standstill.note(self, pending.step, now_s := time.monotonic())
-                self._family.waits.latest = weakref.ref(pending), threading.get_ident(), now_s
+                self._waits.latest = weakref.ref(pending), threading.get_ident(), now_s
                 self._read_for(pending)
             if pending.outcome is None:
                 self._bell.until(lambda: pending.outcome is not None, timeout_s)
@@ -485,7 +488,7 @@ class Channel:
             elif launch := self._failed_launch(OWN_VERDICT_S):
                 self.begin_abort(f"aborted: {launch.failure}", launch.unreachable)
             else:
-                self._family.waits.look(self)
+                self._waits.look(self)
         elif message is None or type(message) is ipc.Failed:
             raise _Ended(message)
         deadline.silent_s = 0.0
@@ -590,15 +593,15 @@ class Channel:
 
     def _show_life(self) -> bool:
         """Also ends the subgroups that wait for a rank which has gone to the reform."""
-        seat = self.seat
-
-        def waiting() -> dict[int, Channel]:
-            return seat.offspring.waiting() | self._family.standstill.below(seat.first.group)
-
-        awaited = tuple(Awaited(key, each.seat.members) for key, each in waiting().items())
+        seat, standstill = self.seat, self._family.standstill
+        waiting = seat.offspring.waiting() | standstill.below(seat.first.group)
+        awaited = tuple(Awaited(key, each.seat.members) for key, each in waiting.items())
         is_in_time, absent = seat.show_life(self.failure, self.unreachable, self.departure, awaited)
+        waiting, blocked = seat.offspring.waiting(), standstill.below(seat.first.group)
+        if blocked.keys() <= {key for key, _ in absent}:
+            waiting |= blocked
         for key, ids in absent:
-            if channel := waiting().get(key):
+            if channel := waiting.get(key):
                 is_route = family_of(channel.seat.first.group)  # whose numbers nobody sees
                 members = (channel._ancestors()[0] if is_route else channel).seat.members
                 what = f"waited for {name_ranks(map(members.index, ids))}, which reformed"
@@ -806,7 +809,7 @@ class Channel:
             self.ledger.unsent.clear()
         self.programs.clear()
         try:
-            self._family.waits.withdraw(self)
+            self._waits.withdraw(self)
             if on_failure := self.on_failure:
                 on_failure()
             self.ledger.fail(calls, bool(verdict and verdict.certain), agent_let_go)

@@ -105,6 +105,7 @@ class Pairs:
         self._pid, self._closed, self._bell = os.getpid(), False, Bell()
         self._has_company = False  # by rule 5, though it may have no transfer
         channel.on_failure, channel.on_resumed = self._follow_group, self._follow_resumption
+        channel._family.waits.pairs[id(self)] = self
 
     def name(self, rank: int) -> str:
         return f"rank {rank} on host {self.group.hosts[rank]}"
@@ -441,10 +442,22 @@ class Pairs:
 
     def note_blocked(self, transfer: Transfer, since_s: float) -> None:
         """The calling thread will do nothing else until that has ended."""
-        peer = transfer.peer
-        if peer is not None and (route := self._routes.get((peer, transfer.incoming))):
-            channel = route.group._channel
-            self.group._family.standstill.note(channel, channel.ledger.numbered, since_s)
+        peer, family = transfer.peer, self.group._family
+        peers = set(range(len(self._members)) if peer is None else [peer]) - {self._rank}
+        routes = [self._routes.get((each, transfer.incoming)) for each in peers]
+        if all(routes) and not transfer.arrival:
+            channels = [each.group._channel for each in routes if each and not each.failure]
+            family.standstill.note({each: each.ledger.numbered for each in channels}, since_s)
+            if len(channels) == 1:
+                family.waits.tell(channels[0], transfer, threading.get_ident(), since_s)
+
+    @property
+    def may_call(self) -> bool:
+        """Whether a call may follow with no help from the program's threads."""
+        if not self._errands.empty() or self._lock.locked():
+            return not self._closed
+        queues = (route.queue.copy() for route in self._routes.copy().values())
+        return any(each.callbacks for each in itertools.chain(self._receives.copy(), *queues))
 
     def _blame(self, kind: Kind, peer: int | None) -> Cause:
         return (

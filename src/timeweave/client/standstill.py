@@ -11,8 +11,9 @@ from __future__ import annotations
 import threading
 import time
 import weakref
-from collections.abc import Iterable
-from typing import TYPE_CHECKING
+from collections.abc import Iterable, Mapping
+from math import inf
+from typing import TYPE_CHECKING, NamedTuple
 
 from timeweave.client.offspring import key_of
 from timeweave.remote.rendezvous import lineage
@@ -21,6 +22,7 @@ if TYPE_CHECKING:
     from timeweave.client.channel import Channel
 
 PATIENCE_S = 5.0  # for another thread of a reforming process to make the call
+LONGEST_POLL_S = 20.0  # a thread that waits for no longer may be about to reform too
 
 
 def _key(channel: Channel, step: int) -> int:
@@ -36,22 +38,34 @@ def called_steps(channels: Iterable[Channel]) -> tuple[int, ...]:
     )
 
 
+class _Wait(NamedTuple):
+    steps: list[tuple[weakref.ref[Channel], float]]
+    since_s: float
+    until_s: float
+
+
 class Standstill:
     def __init__(self) -> None:
-        self._thread = threading.get_ident()
-        self._wait: tuple[weakref.ref[Channel], float, float] | None = None
+        self._thread, self._wait = threading.get_ident(), _Wait([], 0.0, 0.0)
 
-    def note(self, channel: Channel, step: float, since_s: float) -> None:
-        """The calling thread is blocked until that step has ended."""
-        if threading.get_ident() == self._thread:
-            self._wait = weakref.ref(channel), step, since_s
+    def note(self, steps: Mapping[Channel, float], since_s: float, for_s: float = inf) -> None:
+        """The calling thread is blocked until one of these steps has ended, or for that long."""
+        if for_s > LONGEST_POLL_S and threading.get_ident() == self._thread:
+            weak = [(weakref.ref(channel), step) for channel, step in steps.items()]
+            self._wait = _Wait(weak, since_s, since_s + for_s)
 
     def below(self, parent: str) -> dict[int, Channel]:
-        """The subgroup of that parent in which the thread has long waited for a call, by key."""
-        if not (wait := self._wait) or not (channel := wait[0]()):
-            return {}
-        is_open = channel.ledger.open and channel.ledger.committed < wait[1]
-        since_s = max(wait[2], channel._deadline.called_s)
-        is_due = is_open and time.monotonic() > since_s + PATIENCE_S and not channel.all_have_called
-        is_below = parent in lineage(channel.seat.first.group)[:-1]
-        return {_key(channel, channel.ledger.committed + 1): channel} if is_due and is_below else {}
+        """The subgroups of that parent in which the thread has long waited for a call, by key.
+
+        A call in any one of them would let it go on.
+        """
+        wait, now_s, found = self._wait, time.monotonic(), {}
+        for reference, step in wait.steps:
+            if not (channel := reference()) or parent not in lineage(channel.seat.first.group)[:-1]:
+                return {}
+            is_open = channel.ledger.open and channel.ledger.committed < step
+            due_s = max(wait.since_s, channel._deadline.called_s) + PATIENCE_S
+            if not (is_open and due_s < now_s < wait.until_s) or channel.all_have_called:
+                return {}
+            found[_key(channel, channel.ledger.committed + 1)] = channel
+        return found

@@ -1,8 +1,8 @@
 """Fails a blocking call for which the ranks wait in a ring, as `control/groups/rings.py` finds.
 
-A process is *stuck* if it has long waited for a collective, and nothing else in it could make a
-call: neither another thread nor a callback. It then tells the controllers how far it has got in
-each of its groups.
+A process is *stuck* if it has long waited for a collective or a message, and nothing else in it
+could make a call: neither another thread nor a callback. It then tells the controllers how far it
+has got in each of its groups. A message's route is a group like any other.
 """
 
 from __future__ import annotations
@@ -22,10 +22,14 @@ from timeweave.remote.rendezvous import STUCK_EVERY_S, Stuck, family_of, launch_
 
 if TYPE_CHECKING:
     from timeweave.client.channel import Channel
-    from timeweave.client.pending import Pending
+    from timeweave.client.pairs import Pairs
+    from timeweave.client.pending import Notifier, Pending
 
 STUCK_S = 10.0
 ANY_STEP = 1 << 60
+# To spare the controllers, a larger group's members are not listed, and tell only if they have other
+# groups too.
+MOST_MEMBERS = 256
 AGAIN_S = STUCK_EVERY_S + 1.5  # a process tells only at a beat
 # These modules' threads make no call.
 HARMLESS = "multiprocessing.queues", "tqdm.", "torch.utils.data."
@@ -41,28 +45,34 @@ class Waits:
 
     def __init__(self) -> None:
         self._channels = weakref.WeakValueDictionary[int, "Channel"]()
+        self.pairs = weakref.WeakValueDictionary[int, "Pairs"]()
         self.latest: tuple[weakref.ref[Pending], int, float] | None = None  # thread, and start
         self._due_s = 0.0
         self._told: Stuck | None = None
 
     def add(self, channel: Channel) -> None:
-        if not family_of(channel.seat.first.group):
-            self._channels[_key(channel)] = channel
+        self._channels[_key(channel)] = channel
 
     def look(self, channel: Channel) -> None:
         """Now and then, while that has a call open. It does not block."""
-        wait, now_s = self.latest, time.monotonic()
-        if not wait or not (pending := wait[0]()) or pending._channel is not channel:
-            return
-        _, thread, since_s = wait
+        if (wait := self.latest) and (pending := wait[0]()) and pending._channel is channel:
+            self.tell(channel, pending, *wait[1:])
+
+    def tell(self, channel: Channel, pending: Notifier, thread: int, since_s: float) -> None:
+        """If it is time to. That thread is blocked behind the channel's first open call."""
+        now_s, step = time.monotonic(), channel.ledger.committed + 1
         if now_s < max(since_s + STUCK_S, self._due_s) or channel.all_have_called:
             return
         self._due_s = now_s + STUCK_EVERY_S
+        if any(it.may_call for each in self.pairs.valuerefs() if (it := each())):
+            return
         channels = (it for each in self._channels.valuerefs() if (it := each()) and not it.failure)
         called = {_key(each): _last_called(each) for each in channels}
-        stuck = Stuck(_key(channel), channel.ledger.committed + 1, now_s - since_s, called)
-        if len(called) > 1 and _is_alone(thread, channel) and pending.outcome is None:
-            self._told = stuck
+        is_small = len(channel.seat.members) <= MOST_MEMBERS
+        members = channel.seat.members if is_small and step == 0 else ()
+        is_open = channel.ledger.open and pending.outcome is None
+        if (is_small or len(called) > 1) and is_open and _is_alone(thread, channel):
+            self._told = stuck = Stuck(_key(channel), step, now_s - since_s, called, members)
             with contextlib.suppress(RuntimeError):
                 _thread.start_new_thread(_ask, (channel, stuck))
 
@@ -70,7 +80,7 @@ class Waits:
         """That has failed, so its wait is over. The rest of a ring that ended it must fail too."""
         told = self._told
         if told and told.group == _key(channel) and channel.ledger.cause.kind != "mismatch":
-            self._told, free = None, replace(told, called=dict.fromkeys(told.called, ANY_STEP))
+            self._told, free = None, replace(told, step=-1)  # for which it needs nobody
             with contextlib.suppress(RuntimeError):
                 _thread.start_new_thread(_tell, (channel, free))
 
@@ -94,9 +104,10 @@ def _ask(channel: Channel, stuck: Stuck) -> None:
     time.sleep(AGAIN_S)
     ring = _find_ring(channel, replace(stuck, waited_s=AGAIN_S))
     if ring and channel.ledger.committed < stuck.step:
+        subject = "aborted: it " if _is_route(channel) else ""
         channel.abort(
-            f"found that the rank ids {list(ring)} wait for each other in different groups: their "
-            "blocking calls are in opposite orders",
+            f"{subject}found that the rank ids {list(ring)} wait for each other: their blocking "
+            "calls are in opposite orders",
             cause=Cause("mismatch", ring),
         )
 
@@ -106,16 +117,20 @@ def _key(channel: Channel) -> int:
     return key_of(f"{first.group} {first.launch} {first.generation}")
 
 
+def _is_route(channel: Channel) -> bool:
+    return bool(family_of(channel.seat.first.group))
+
+
 def _last_called(channel: Channel) -> int:
-    calls = channel.ledger.open.copy()
-    return calls[-1].last_step if calls else channel.ledger.committed
+    """A busy route goes on to further steps by itself."""
+    if not (calls := channel.ledger.open.copy()):
+        return channel.ledger.committed
+    return ANY_STEP if _is_route(channel) else calls[-1].last_step
 
 
 def _is_alone(thread: int, channel: Channel) -> bool:
     others = (module_of(each) for each in threading.enumerate() if each.ident != thread)
     if any(it.startswith(BACKEND) or not it.startswith((OWN, *HARMLESS)) for it in others):
         return False
-    uses = channel.hazards._uses
-    calls = (each.pending for each in uses.calls.copy())
-    own = (each for each in calls if not family_of(each._channel.seat.first.group))
-    return not any(each.callbacks for each in (*own, *uses.transfers.copy()))
+    calls = (each.pending for each in channel.hazards.calls.copy())
+    return not any(each.callbacks for each in calls if not _is_route(each._channel))

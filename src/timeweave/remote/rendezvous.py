@@ -59,6 +59,7 @@ class Stuck(msgspec.Struct, frozen=True, array_like=True):
     step: int
     waited_s: float
     called: dict[int, int]  # the last step, in each of its groups
+    members: tuple[int, ...] = ()  # the rank ids of `group`, if some may have yet to make it
 
 
 class Anchor(NamedTuple):

@@ -158,3 +158,42 @@ def test_a_call_that_was_open_at_the_reform_excuses_no_later_one():
     with staged(2) as stage:
         results = stage.results(stage.launch(work, range(2), timeout_s=600), within_s=30)
         assert [each.generation for each in results] == [1, 1]
+
+
+@pytest.mark.parametrize("wait", ["a receive from any rank", "a join with a timeout"])
+def test_no_long_wait_in_a_subgroup_outlasts_the_parents_reform(wait):
+    def work(group):
+        subgroup = group.subgroup(range(3))
+        subgroup.barrier()
+        if group.rank:
+            return group.reform()
+        if "receive" in wait:
+            return subgroup.recv(np.zeros(1))
+        return (pending := subgroup.start.barrier()).join(300) and pending.error
+
+    with staged(3) as stage:
+        (error,) = stage.results(stage.launch(work, range(3), timeout_s=600)[:1], 30)
+        assert "reformed the parent group" in str(error)
+
+
+@pytest.mark.parametrize("wait", ["a receive from any rank", "a short join", "an ended join"])
+def test_but_one_that_can_still_end_is_spared(wait):
+    def work(group):
+        subgroup = group.subgroup(range(3))
+        subgroup.barrier()
+        if "receive" in wait:
+            if group.rank == 0:
+                subgroup.recv(np.zeros(1))
+            elif group.rank == 1:
+                stage.sleep(40)
+                subgroup.send(np.zeros(1), 0)
+        pending = None if group.rank else subgroup.start.barrier()
+        if pending and "join" in wait:
+            assert not pending.join(15 if "short" in wait else 40)
+        if "ended" in wait:
+            stage.sleep(45)
+        group.reform()
+        return bool((pending or subgroup.start.barrier()).wait())
+
+    with staged(3) as stage:
+        assert stage.results(stage.launch(work, range(3), timeout_s=600)) == [True] * 3

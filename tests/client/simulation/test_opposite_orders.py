@@ -66,7 +66,6 @@ def test_a_call_that_something_else_may_make_is_waited_for(maker):
         assert stage.results(stage.launch(work, range(3))) == [0, 0, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="only collectives are searched for a ring")
 def test_messages_in_opposite_orders_fail_in_30_s_whatever_the_timeout():
     def work(group):
         start_s = stage.kernel.now()
@@ -94,7 +93,6 @@ def test_a_ring_that_a_timeout_has_opened_fails_no_other_group(timeout_s):
         assert stage.results(stage.launch(work, range(3), timeout_s=100)) == [True] * 3
 
 
-@pytest.mark.xfail(strict=True, reason="a process tells only of the groups that it has made")
 def test_opposite_orders_fail_in_subgroups_that_are_made_at_their_first_use():
     def work(group):
         with pytest.raises(CollectiveError):
@@ -102,3 +100,66 @@ def test_opposite_orders_fail_in_subgroups_that_are_made_at_their_first_use():
 
     with staged(2) as stage:
         stage.results(stage.launch(work, range(2)), within_s=30)
+
+
+@pytest.mark.parametrize("is_used", [False, True])
+@pytest.mark.parametrize("call", ["send", "recv", "recv beside a barrier"])
+def test_a_ring_of_messages_is_named(call, is_used):
+    def work(group):
+        peer, other = (group.rank + 1) % 3, (group.rank - 1) % 3
+        for to, source in [(peer, other), (other, peer)] * is_used:
+            sending = group.isend(np.zeros(4096), to)
+            assert group.recv(np.zeros(4096), source) and sending.wait()
+        if "barrier" in call and group.rank:
+            return group.barrier()
+        return getattr(group, call[:4])(np.zeros(1), peer)
+
+    with staged(3) as stage:
+        for error in stage.results(stage.launch(work, range(3), timeout_s=600), 30):
+            assert error.kind == "mismatch" and 0 in error.ranks and len(error.ranks) > 1
+            assert "opposite orders" in str(error)
+
+
+@pytest.mark.parametrize("length", [0, 1])
+@pytest.mark.parametrize("maker", ["a late rank", "thread", "callback"])
+def test_a_message_that_may_yet_be_sent_is_waited_for(maker, length):
+    def work(group):
+        if group.rank == 2:
+            stage.sleep(60)
+            return bool(group.send(np.zeros(length), 0))
+        if group.rank == 1:
+            return bool(group.recv(np.zeros(1), 0) and group.send(np.zeros(1), 0))
+
+        def pass_on(_):
+            group.isend(np.zeros(1), 1)
+
+        if maker == "thread":
+            OWNER.get().spawn(lambda: pass_on(group.recv(np.zeros(length), 2)))
+        elif maker == "callback":
+            group.irecv(np.zeros(length), 2).add_done_callback(pass_on)
+        else:
+            pass_on(group.recv(np.zeros(length)))
+        return bool(group.recv(np.zeros(1), 1))
+
+    with staged(3) as stage:
+        assert stage.results(stage.launch(work, range(3), timeout_s=600)) == [True] * 3
+
+
+@pytest.mark.parametrize("late_s", [9, 12, 16, 21])
+def test_a_subgroup_that_was_used_and_dropped_makes_no_ring(late_s):
+    def work(group):
+        stage.sleep([0, late_s, 70][group.rank])
+        if subgroup := group.subgroup([0, 1]):
+            with subgroup:
+                subgroup.barrier()
+        del subgroup
+        return bool(group.barrier())
+
+    with staged(3) as stage:
+        assert stage.results(stage.launch(work, range(3), timeout_s=600)) == [True] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="such a receive needs no rank by itself")
+def test_three_ranks_that_all_receive_from_any_fail_in_30_s():
+    with staged(3) as stage:
+        stage.results(stage.launch(lambda group: group.recv(np.zeros(1)), range(3)), 30)
