@@ -37,8 +37,8 @@ from timeweave.client.nesting import is_nested
 from timeweave.client.operations import Operation, Programs
 from timeweave.client.pending import Pending, Receipt
 from timeweave.client.resuming import RESUME_S, Resumption
-from timeweave.client.turns import Turns
 from timeweave.client.stuck import Waits
+from timeweave.client.turns import Turns
 from timeweave.errors import CollectiveError, TimeweaveError
 from timeweave.model.cause import Cause, Kind
 from timeweave.model.membership import Departure

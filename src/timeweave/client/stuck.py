@@ -27,8 +27,8 @@ if TYPE_CHECKING:
 
 STUCK_S = 10.0
 ANY_STEP = 1 << 60
-# To spare the controllers, a larger group's members are not listed, and tell only if they have other
-# groups too.
+# To spare the controllers, a larger group's members are not listed, and tell only if they have
+# other groups too.
 MOST_MEMBERS = 256
 AGAIN_S = STUCK_EVERY_S + 1.5  # a process tells only at a beat
 # These modules' threads make no call.
@@ -64,7 +64,7 @@ class Waits:
         if now_s < max(since_s + STUCK_S, self._due_s) or channel.all_have_called:
             return
         self._due_s = now_s + STUCK_EVERY_S
-        if any(it.may_call for each in self.pairs.valuerefs() if (it := each())):
+        if any(pairs.may_call for each in self.pairs.valuerefs() if (pairs := each())):
             return
         channels = (it for each in self._channels.valuerefs() if (it := each()) and not it.failure)
         called = {_key(each): _last_called(each) for each in channels}
