@@ -8,7 +8,7 @@ import pytest
 from tests.client.simulation.planting import nothing
 from tests.client.simulation.programs import staged
 from tests.client.simulation.test_between_runs import OUTDATED, Job
-from timeweave import State, StateError
+from timeweave import Group, State, StateError
 from timeweave.model.custody import Stop
 
 
@@ -140,8 +140,7 @@ def test_a_drain_in_the_last_training_leaves_rank_0_with_the_scores():
         assert (0, 2) in job.ends()
 
 
-@pytest.mark.parametrize("what", ["rate", "own", "rate, own by rank", "own by rank"])
-def test_a_spare_does_not_make_a_change_again_with_another_value(what):
+def killed_after_a_change_by_a_variable(stage, what):
     def program(job, state, run):
         losses = []
         run(state, job.compute, lambda *it: (job.apply(*it), losses.append(1)), 10)
@@ -151,10 +150,49 @@ def test_a_spare_does_not_make_a_change_again_with_another_value(what):
             stage.sleep(8)
         run(state, job.compute, job.apply, 20)
 
+    (job := Job(stage, program)).reach(10)
+    job.kill(1)
+    return job
+
+
+@pytest.mark.parametrize("what", ["rate", "own", "rate, own by rank", "own by rank"])
+def test_a_spare_does_not_make_a_change_again_with_another_value(what):
     with staged(4) as stage:
-        (job := Job(stage, program)).reach(10)
-        job.kill(1)
-        assert all(isinstance(end, StateError) for end in job.ends())
+        for end in killed_after_a_change_by_a_variable(stage, what).ends():
+            assert isinstance(end, StateError)
+            assert f"the shards of rank 1, which the program {OUTDATED}" in str(end)
+
+
+@pytest.mark.xfail(strict=True, reason="its program may have gone wrong in its shard too")
+def test_a_spare_whose_rate_alone_is_wrong_takes_that_of_the_rest():
+    with staged(4) as stage:
+        assert killed_after_a_change_by_a_variable(stage, "rate").shards() == [120] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells that generation that the rank has left")
+def test_a_rank_that_is_interrupted_as_a_reform_admits_it_is_not_called_silent(monkeypatch):
+    def interrupted(group, real=Group._ask_to_reform, **options):
+        admission = real(group, **options)
+        if group.rank == 1 and signals:
+            raise signals.pop()
+        return admission
+
+    def program(job, _, run):
+        def compute(group, state):
+            if state.step == 2 and not group.generation:
+                group.abort()
+            job.compute(group, state)
+
+        state = State()
+        while state.step < 6:
+            with suppress(LookupError):
+                run(state, compute, nothing, 6, on_failure=lambda it: kinds.append(it.kind))
+
+    monkeypatch.setattr(Group, "_ask_to_reform", interrupted)
+    with staged(3) as stage:
+        signals, kinds = [LookupError()], []
+        Job(stage, program, 3, spares=0).ends()
+        assert not signals and "silent" not in kinds
 
 
 class EndOfEpoch(Exception):

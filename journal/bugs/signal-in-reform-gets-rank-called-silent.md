@@ -1,0 +1,11 @@
+# A signal during a reform gets a live rank called silent
+
+Found by a tester, a model that had written none of the code.
+
+**How it showed.** Every rank's signal handler raised, and the program called the same `run` again. In one launch of six the job stood for 20 s, and a live rank "gave no sign of life". The result was right. With twelve such signals, one job ended with "formed without it".
+
+**Cause.** The exception comes after the rank has asked for a reform, which admits it. `run` closes the old group, and the new generation waits for a rank that never attaches. The job's end has not been traced.
+
+**Fix.** None was tried; this is open. The process would have to withdraw its ticket as it closes, and attach and leave if that comes too late, as a resumption does.
+
+**Test.** `test_a_rank_that_is_interrupted_as_a_reform_admits_it_is_not_called_silent` in `tests/client/simulation/test_missed_runs.py`.
