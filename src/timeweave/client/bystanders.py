@@ -9,14 +9,11 @@ from timeweave.client.state import Fingerprint, State
 from timeweave.model.custody import NOT_HELD
 
 
-def _arrays(state: State) -> set[int]:
-    return {id(part.array) for part in state.parts if part.array.size}
-
-
 class Bystanders:
     def __init__(self) -> None:
         self._seen: WeakKeyDictionary[State, Fingerprint] = WeakKeyDictionary()
         self._changed: WeakSet[State] = WeakSet()  # sharded, and by any process
+        self.are_on_one_host = False
 
     @property
     def are_changed(self) -> bool:
@@ -24,10 +21,15 @@ class Bystanders:
         return bool(self._changed)
 
     def precede(self, running: State) -> bool:
-        """Whether the program still holds a state that it ran before it first ran this one."""
+        """Whether the program still holds a state that it ran before it first ran this one.
+
+        In a job of one host any other counts, since it has no copy elsewhere.
+        """
         return any(
-            state.number != NOT_HELD and not _arrays(state) <= _arrays(running)
-            for state in takewhile(lambda it: it is not running, list(self._seen))
+            state.number != NOT_HELD
+            for state in takewhile(
+                lambda it: self.are_on_one_host or it is not running, list(self._seen)
+            )
         )
 
     def note_change(self) -> None:

@@ -70,7 +70,7 @@ class Unproven(Exception):
 
 
 class Behind(Exception):
-    """Raised on all ranks: some have come from the run before, and now go back to their program."""
+    """Raised on all ranks: this generation has only handed the state over, and makes no step."""
 
 
 class Keeper(ABC):
@@ -215,8 +215,12 @@ class Keeper(ABC):
         counts = not state.is_torn and (state.number != NOT_HELD or not has_restore)
         state.mark(Number(generation, state.step) if counts else NOT_HELD)
 
+    def rank_for(self, rank: int) -> int:
+        """The id whose state it needs. A guest, which is to take a drained host's, has another."""
+        return rank % self.group._identity.size
+
     def take_rank(self, rank: int) -> None:
-        if rank != self.state.rank:
+        if (rank := self.rank_for(rank)) != self.state.rank:
             self.has_moved, self._is_founder, self._found = True, False, None
         self.state.rank = rank
 
@@ -244,6 +248,7 @@ class Keeper(ABC):
         """Returns once this process holds the whole state. All must stop at the same `steps`."""
         admission = self.group._channel.seat.admission
         self.floor, self.first_step = admission.floor, max(self.first_step, admission.first_step)
+        self.bystanders.are_on_one_host = len(set(self.group.hosts)) == 1
         behind = self._introduce(bool(restore), steps)
         number = self._compare_patiently()
         if behind:
@@ -257,6 +262,8 @@ class Keeper(ABC):
         self.is_stale = False
         self.share()
         self.state.mark(number)
+        if max(self.group.members) >= self.group._identity.size:
+            raise Behind
 
     def _compare_patiently(self) -> Number:
         """All have just been heard from, and none is late for having more to hash."""

@@ -112,7 +112,7 @@ class Shards(Keeper):
         places = {
             rank: (int(racks[rank]), group.hosts[rank]) for rank in sorted({*firsts.tolist()})
         }
-        self._first_ids = [group.members[rank] for rank in places]
+        self._first_ids = [self.rank_for(group.members[rank]) for rank in places]
         for shelf, rows in zip(
             self._shelves, np.hsplit(table[:, 4:], len(self._shelves)), strict=True
         ):
@@ -224,7 +224,7 @@ class Shards(Keeper):
         self._load(self.state.number)
 
     def take_rank(self, rank: int) -> None:
-        if rank != self.state.rank:
+        if self.rank_for(rank) != self.state.rank:
             if self._is_heir:
                 self._disown()
             self._given = []

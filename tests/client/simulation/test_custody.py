@@ -351,11 +351,22 @@ def test_copies_wait_as_long_as_the_group_does():
         assert stage.results(scripts) == [None] * 2 and not failures
 
 
-@pytest.mark.xfail(strict=True, reason="no member would stay to hand over the state")
 def test_a_drain_moves_a_job_of_one_host_to_its_spare():
     with sharded(hosts=1) as job:
         strike(job, "drain", "h0")
         assert job.run(30, lambda: job.present == ("h1",))
+
+
+@pytest.mark.parametrize("per_host", [1, 2])
+@pytest.mark.parametrize("fault", [(), ("kill", "h1"), ("exit", "h1"), ("freeze", "h0")], ids=str)
+def test_it_moves_there_and_back_through_a_fault_in_the_handover(fault, per_host):
+    with sharded(hosts=1, per_host=per_host) as job:
+        job.at_next("fetch", fault and (lambda: strike(job, *fault, 40)))
+        for old, new in ("h0", "h1"), ("h1", "h0"):
+            job.cluster.drained.clear()
+            job.cluster.drained.add(old)
+            assert job.run(120, lambda new=new: job.present == (new,) * per_host)
+            job.make_steps(3)
 
 
 def test_a_drained_host_keeps_its_ranks_if_the_spare_does_not_fit():

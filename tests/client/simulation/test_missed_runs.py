@@ -95,15 +95,35 @@ def test_a_look_at_the_rank_before_an_evaluation_does_not_end_it():
 
 
 @pytest.mark.parametrize("size", [2, 3])
-def test_a_drain_in_the_last_evaluation_leaves_rank_0_with_the_model(size):
+@pytest.mark.parametrize("has_its_arrays", [False, True])
+def test_a_drain_in_the_last_evaluation_leaves_rank_0_with_the_model(has_its_arrays, size):
     def program(job, state, run):
         run(state, job.compute, job.apply, 5)
-        run(State(), job.compute, nothing, 40)
+        run(State(dict(state) if has_its_arrays else {}), job.compute, nothing, 40)
 
     with staged(size) as stage:
         (job := Job(stage, program, size)).reach(5)
         stage.cluster.drained.add("h0")
         assert (0, 5) in job.ends()
+
+
+@pytest.mark.parametrize("step", [1, 10, 11])
+@pytest.mark.parametrize("has_two", [False, True])
+def test_the_drain_of_a_job_of_one_host_loses_no_state_and_no_change(has_two, step):
+    def program(job, state, run):
+        scores = State({"own": np.zeros(1, int)})
+        for steps in 10, 20, 30:
+            run(state, job.compute, job.apply, steps)
+            if has_two:
+                run(scores, job.compute, lambda it, _: it["own"].__iadd__(1), steps)
+            if state.rank == 0:
+                state["own"] += 100 + scores["own"]
+                stage.sleep(3)
+
+    with staged(2) as stage:
+        (job := Job(stage, program, 2)).reach(step)
+        stage.cluster.drained.add("h0")
+        assert job.shards() == [330 + 60 * has_two]
 
 
 @pytest.mark.parametrize("other", ["dropped", "later"])

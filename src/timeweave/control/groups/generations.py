@@ -39,7 +39,7 @@ import msgspec
 from timeweave.control.groups.blame import Blame
 from timeweave.control.groups.custody import Custodian, Stray, fits, newest
 from timeweave.control.groups.muster import Contacts
-from timeweave.control.groups.spares import Place, Spares, places_of
+from timeweave.control.groups.spares import Place, Spares, in_its_place, places_of
 from timeweave.control.groups.verdicts import Owed, settle_messages
 from timeweave.model.custody import NOT_HELD, Number, Stop, Write
 from timeweave.model.membership import QUORUM, SILENCE_S, Departure, Member, Membership
@@ -119,7 +119,7 @@ class Record(msgspec.Struct, frozen=True):
         """Those of these that wait for any place."""
         latest = {(join.host, join.ranks): join for join in joins if join.spares}
         idle = list(filter(self.may_admit, latest.values()))
-        places = places_of(self.membership.members, self.vacant) if idle else ()
+        places = places_of(self.membership.members, self.vacant, self.launch_size) if idle else ()
         return Spares(places, idle, drained)
 
     def is_own(self, join: Join) -> bool:
@@ -452,7 +452,9 @@ def _reform(
     blamed, suspects = Blame(old, members).judge(record.suspects)
     custodian = Custodian(record.floor, [*members, *outsiders, *spares.idle])
     far = (blamed - contacts.reached) | contacts.beyond
-    serving = [join for join in members if fits(join, join.ranks)] or list(members)
+    fit = [join for join in members if fits(join, join.ranks)] or list(members)
+    guests = [in_its_place(join) for join in fit if join.is_spare]
+    serving = [join for join in fit if not join.is_spare] or guests
     everybody = [*serving, *outsiders]  # whose calls fail until enough of them reach each other
     # Arrays that a run has just been given are not yet reported, and would go with their host.
     may_drain = not custodian.has_state or newest(members) != NOT_HELD
@@ -461,6 +463,8 @@ def _reform(
     def line_ups(left_out: Collection[str]) -> Iterator[list[Join]]:
         staying = [join for join in members if join.host not in left_out]
         near = [join for join in everybody if join.host not in left_out]
+        if len(ranks_of(guests)) == record.launch_size > 0 and guests[0].host not in left_out:
+            yield guests
         unfit = (spares.hosts - contacts.reached).union(left_out)
         for kept in spares.line_ups(near, unfit, custodian.is_holder, may_drain):
             are_enough = staying and _are_enough(old, staying, ranks_of([*kept, *staying]))
@@ -517,7 +521,11 @@ def _next(
     membership = Membership(first.job, first.group, generation, members, step, launch, silence_s)
     if record is None:
         return Record(membership, tickets, launch_size=first.launch_size)
-    stayed = ranks_of(join for join in arrivals if record.has_member(join))
+    guests = {each.host for each in record.membership.members if each.ranks[0] >= first.launch_size}
+    moved = {
+        j.ticket for j in arrivals if not record.has_member(j) or (j.spares and j.host in guests)
+    }
+    stayed = ranks_of(join for join in arrivals if join.ticket not in moved)
     counted, owed = settle_messages(record.owed, arrivals, stayed)
     present = ranks_of(arrivals)
     unheard, new = _unheard(record, arrivals), ranks_of(j for j in arrivals if j.generation < 0)
@@ -525,7 +533,11 @@ def _next(
     ends = {old: last for old, last in record.settled.items() if old >= oldest or old in asked}
     if settled:
         ends[generation - 1] = step
-    places = places_of(record.membership.members, record.vacant) if first.spares and settled else ()
+    places = (
+        places_of(record.membership.members, record.vacant, first.launch_size)
+        if first.spares and settled
+        else ()
+    )
     return Record(
         membership,
         tickets,
@@ -552,7 +564,7 @@ def _next(
         epoch=record.epoch,
         current_since=record.current_since,
         vacant=tuple(place for place in places if not present.issuperset(place)),
-        seated={j.ticket: j.ranks for j in arrivals if j.spares and not record.has_member(j)},
+        seated={j.ticket: j.ranks for j in arrivals if j.spares and j.ticket in moved},
     )
 
 

@@ -10,6 +10,8 @@ A *place* is the ranks of one host. It moves to another host only whole, so rank
 6. If the state needs it (see `custody`), rules 3 and 4 leave nobody out. Failing that, its idle
    holders take their old places back, or any that are free, even on a drained host. They also
    take any place that nobody else can.
+7. A launch's only place has no other member to hand over the state. So its spares first join as
+   *guests*, whose ranks follow the place's, and take it in the next reform.
 """
 
 from __future__ import annotations
@@ -27,10 +29,11 @@ from timeweave.remote.rendezvous import Join
 Place = tuple[int, ...]
 
 
-def places_of(members: Iterable[Member], vacant: Sequence[Place]) -> list[Place]:
+def places_of(members: Iterable[Member], vacant: Sequence[Place], size: int) -> list[Place]:
     """All of a launch's. `vacant` are those that these members do not fill."""
     listed = set(chain(*vacant))
-    return [*vacant, *(member.ranks for member in members if listed.isdisjoint(member.ranks))]
+    own = (member.ranks for member in members if member.ranks[0] < size)
+    return [*vacant, *filter(listed.isdisjoint, own)]
 
 
 class Spares:
@@ -51,7 +54,8 @@ class Spares:
         host_of = {rank: each.host for each in holders for rank in each.ranks}
         taken = {*host_of.values(), *self._drained}
         due = [place for place in self._places if not host_of.keys() >= set(place)]
-        if not due and len(self._places) > 1:  # since a member must stay to hand over the state
+        are_guests = not due and len(self._places) == 1
+        if not due:
             due = [place for place in self._places if host_of[place[0]] in self._drained][:1]
         seated: list[Join] = []
         for place in due:
@@ -64,7 +68,7 @@ class Spares:
                     taken.add(host)
                     seated += joins
                     break
-        return seated
+        return _as_guests(seated) if are_guests else seated
 
     def line_ups(
         self,
@@ -114,6 +118,16 @@ class Spares:
     @property
     def hosts(self) -> set[str]:
         return set(self._idle)
+
+
+def _as_guests(seated: Sequence[Join]) -> list[Join]:
+    """Rule 7."""
+    guests = [replace(it, ranks=tuple(rank + it.launch_size for rank in it.ranks)) for it in seated]
+    return guests * all(fits(join, join.ranks) and not join.keeps_ranks for join in guests)
+
+
+def in_its_place(guest: Join) -> Join:
+    return replace(guest, ranks=tuple(rank - guest.launch_size for rank in guest.ranks))
 
 
 def _without(joins: Iterable[Join], ranks: set[int]) -> list[Join]:
