@@ -8,4 +8,4 @@ Found by a tester, a model that had written none of the code.
 
 **Fix.** None was tried; this is open. The process would have to withdraw its ticket as it closes, and attach and leave if that comes too late, as a resumption does.
 
-**Test.** `test_a_rank_that_is_interrupted_as_a_reform_admits_it_is_not_called_silent` in `tests/client/simulation/test_missed_runs.py`.
+**Test.** `test_ranks_that_are_interrupted_as_a_reform_admits_them_go_on_in_it` in `tests/client/simulation/test_missed_runs.py`.

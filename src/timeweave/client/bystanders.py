@@ -26,7 +26,7 @@ class Bystanders:
         In a job of one host any other counts, since it has no copy elsewhere.
         """
         return any(
-            state.number != NOT_HELD
+            state is not running and state.number != NOT_HELD
             for state in takewhile(
                 lambda it: self.are_on_one_host or it is not running, list(self._seen)
             )

@@ -8,7 +8,8 @@ import pytest
 from tests.client.simulation.planting import nothing
 from tests.client.simulation.programs import staged
 from tests.client.simulation.test_between_runs import OUTDATED, Job
-from timeweave import Group, State, StateError
+from timeweave import State, StateError
+from timeweave.client.joining import Joiner
 from timeweave.model.custody import Stop
 
 
@@ -189,13 +190,15 @@ def test_a_spare_whose_rate_alone_is_wrong_takes_that_of_the_rest():
         assert killed_after_a_change_by_a_variable(stage, "rate").shards() == [120] * 3
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells that generation that the rank has left")
-def test_a_rank_that_is_interrupted_as_a_reform_admits_it_is_not_called_silent(monkeypatch):
-    def interrupted(group, real=Group._ask_to_reform, **options):
-        admission = real(group, **options)
-        if group.rank == 1 and signals:
-            raise signals.pop()
-        return admission
+@pytest.mark.xfail(strict=True, reason="it forgets the ticket that the reform admits")
+@pytest.mark.parametrize("ranks", [(1,), (0, 1, 2), (0, 1, 2) * 2], ids=str)
+def test_ranks_that_are_interrupted_as_a_reform_admits_them_go_on_in_it(ranks, monkeypatch):
+    def interrupted(joiner, *given, real=Joiner._ask):
+        answer, rank = real(joiner, *given), joiner._identity.ranks[0]
+        if answer.membership and answer.membership.generation and rank in signals:
+            signals.remove(rank)
+            raise LookupError
+        return answer
 
     def program(job, _, run):
         def compute(group, state):
@@ -208,10 +211,10 @@ def test_a_rank_that_is_interrupted_as_a_reform_admits_it_is_not_called_silent(m
             with suppress(LookupError):
                 run(state, compute, nothing, 6, on_failure=lambda it: kinds.append(it.kind))
 
-    monkeypatch.setattr(Group, "_ask_to_reform", interrupted)
+    monkeypatch.setattr(Joiner, "_ask", interrupted)
     with staged(3) as stage:
-        signals, kinds = [LookupError()], []
-        Job(stage, program, 3, spares=0).ends()
+        signals, kinds = list(ranks), []
+        assert len(Job(stage, program, 3, spares=0).shards()) == 3
         assert not signals and "silent" not in kinds
 
 
