@@ -1,9 +1,11 @@
 """A `Job`'s own loop in one process, whose commits fail as a test says."""
 
+import threading
 from collections import defaultdict
-from contextlib import nullcontext
+from contextlib import ExitStack, nullcontext
 from queue import Queue
 from types import SimpleNamespace
+from weakref import WeakKeyDictionary
 
 import pytest
 
@@ -210,3 +212,36 @@ def test_a_count_of_failures_that_the_loop_keeps_is_no_flag(steps):
                 model.register_forward_hook(double)
         failures += not step.committed
     assert failures == 1
+
+
+class Tally:
+    calls = 0
+
+    def count(self, *_):
+        self.calls += 1
+
+
+def test_hooks_on_nodes_and_on_all_modules_are_followed(steps):
+    model, tallies = nn.PReLU(), [Tally(), Tally()]
+    node = torch.autograd.graph.get_gradient_edge(model.weight).node
+    on_all = nn.modules.module.register_module_forward_hook
+    with ExitStack() as handles:
+        for add, tally in zip([node.register_hook, on_all], tallies, strict=True):
+            handles.enter_context(add(tally.count))
+        for step in steps({1: 1}, model=model):
+            with step:
+                if step.number == 1:
+                    handles.enter_context(on_all(double))
+                model(-torch.ones(())).backward()
+    assert [it.calls for it in tallies] == [3, 3] and model.weight.grad == -5
+
+
+def test_a_modules_weak_table_and_thread_local_are_put_back(steps):
+    model = nn.Identity()
+    model.counts, model.context = WeakKeyDictionary({model: 0}), threading.local()
+    model.context.seen = []
+    for step in steps({1: 1}, model=model):
+        with step:
+            model.counts[model] += 1
+            model.context.seen.append(step.number)
+    assert (model.counts[model], model.context.seen) == (3, [0, 1, 2])

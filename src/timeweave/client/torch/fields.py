@@ -6,14 +6,16 @@ import dis
 import inspect
 import random
 import sys
+import threading
 from argparse import Namespace
-from collections import UserDict, UserList, deque
+from collections import ChainMap, UserDict, UserList, deque
 from collections.abc import Callable
 from enum import Enum
 from functools import cache, partial
 from queue import Queue
 from types import FunctionType, MemberDescriptorType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
+from weakref import WeakKeyDictionary, WeakSet, WeakValueDictionary
 
 import numpy as np
 import torch
@@ -230,14 +232,21 @@ _BY_TYPE: list[tuple[Any, Access | None]] = [
     (Tensor, Access(_read_tensor, write_tensor)),
     (torch.jit.RecursiveScriptModule, Access(_read_scripted, _write_named)),
     (Optimizer, all_but({"step"})),  # which a scheduler wraps, only to warn of a wrong order
-    ((*TRAINED, SimpleNamespace, Namespace, UserDict, UserList), ATTRIBUTES),
-    (dict, Access(lambda it: dict(it.items()), _write_dict, "[{!r}]")),
+    ((*TRAINED, SimpleNamespace, Namespace, ChainMap, UserDict, UserList), ATTRIBUTES),
+    (
+        threading.local,
+        Access(lambda it: dict(vars(it)), lambda it, new: _write_dict(vars(it), new)),
+    ),
+    (
+        (dict, WeakKeyDictionary, WeakValueDictionary),
+        Access(lambda it: dict(it.items()), _write_dict, "[{!r}]"),
+    ),
     ((list, deque, bytearray), Access(_items, _write_sequence, "[{!r}]")),
     (tuple, Access(_items, write_nothing, "[{!r}]")),
     (partial, Access(partial(_read_named, ["func", "args", "keywords"]), write_nothing)),
     (MethodType, Access(partial(_read_named, ["__self__"]), write_nothing)),
     (Queue, Access(_read_queue, _write_queue, "[{!r}]")),
-    (set, Access(dict.fromkeys, _write_set, "")),
+    ((set, WeakSet), Access(dict.fromkeys, _write_set, "")),
     (np.ndarray, Access(_read_array, _write_array, "")),
     (torch.Generator, _whole(torch.Generator.get_state, torch.Generator.set_state)),
     (random.SystemRandom, None),

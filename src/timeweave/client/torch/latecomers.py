@@ -7,14 +7,19 @@ from __future__ import annotations
 
 import marshal
 import sys
+from collections import Counter, OrderedDict
 from collections.abc import Iterator
 from functools import partial
 from importlib import import_module
 from types import CodeType, FunctionType, MethodType
 from typing import Any, NamedTuple
 
+from torch.utils.hooks import RemovableHandle
+
+from timeweave.client.torch.census import all_instances
 from timeweave.client.torch.contents import Contents
 from timeweave.client.torch.fields import are_programs, is_programs
+from timeweave.client.torch.handles import name_of
 from timeweave.client.torch.reach import Reach
 from timeweave.client.torch.snapshot import Snapshot
 from timeweave.client.torch.variables import Variable
@@ -79,6 +84,29 @@ class Latecomers:
         path = root.instance or f"{root.module}.{root.name}"
         if self._reach.add_late(path, it, code, names, owner):
             self._roots.append(root)
+
+
+def hooks_elsewhere() -> Iterator[tuple[str, Any]]:
+    """PyTorch's tables of global hooks, and each hook of the program's, even on a graph's node."""
+    for home in "torch.nn.modules.module", "torch.optim.optimizer":
+        for name, it in vars(sys.modules[home]).items():
+            if name.startswith("_global_") and isinstance(it, dict):
+                yield f"{home}.{name}", it
+    hooks = {
+        key: hook
+        for table in all_instances(OrderedDict)
+        if type(table) is OrderedDict and len(table) <= RemovableHandle.next_id
+        for key, hook in list(table.items())
+        if type(key) is int and callable(hook)
+        if any(
+            is_programs(str(getattr(it, "__module__", None) or "builtins"))
+            for it in _callables(hook, set())
+        )
+    }
+    counts = Counter[str]()
+    for key in sorted(hooks):
+        counts[name := name_of(hooks[key])] += 1
+        yield f"the hook {name} {counts[name]}", hooks[key]
 
 
 def _callables(it: Any, seen: set[int]) -> Iterator[Any]:

@@ -62,7 +62,7 @@ class Iterators:
         self._given: dict[str, tuple[Any, bytes]] = {}
 
     def note(self, path: str, it: Any) -> None:
-        if has_position(it):
+        if has_position(it) and path not in self._given:
             self._given[path] = it, _position(path, it)
 
     def check(self) -> None:

@@ -72,7 +72,9 @@ class Reach:
         for frame in self._frames:
             contents.companions.note(frame.f_code, frame.f_lasti)
 
-    def add(self, modules: dict[str, nn.Module], adders: list[Adder]) -> None:
+    def add(
+        self, modules: dict[str, nn.Module], adders: list[Adder], hooks: Iterable[tuple[str, Any]]
+    ) -> None:
         """Adds all of it to the contents. `modules` are the unnamed ones, by path."""
         self._waiting += self._contents.edges
         for path, it in modules.items():
@@ -82,6 +84,8 @@ class Reach:
                 self._variable(f"{path}._buffers", it._buffers, name)
         for adder in adders:
             self._later_hooks(adder)
+        self._search()
+        self._waiting += hooks
         self._search()
         self._partners(0)
 
@@ -120,7 +124,6 @@ class Reach:
         for path, key, iterator in self._iterators:
             if type(key) is not str or key in self._names:
                 self._contents.iterators.note(path, iterator)
-        self._iterators = []
         self.unkept.choose(self._names)
 
     def _companions(self, path: str, owner: Any) -> None:

@@ -30,7 +30,7 @@ from timeweave.client.torch.adders import Flags, find_adders
 from timeweave.client.torch.census import all_instances
 from timeweave.client.torch.contents import Contents, Shown
 from timeweave.client.torch.fields import GENERATORS, TRAINED
-from timeweave.client.torch.latecomers import Latecomers
+from timeweave.client.torch.latecomers import Latecomers, hooks_elsewhere
 from timeweave.client.torch.layout import elements_id, local, storage_id
 from timeweave.client.torch.links import relink
 from timeweave.client.torch.pickling import CANNOT_PICKLE, Split, from_image, split, to_pieces
@@ -99,7 +99,7 @@ class Saver:
         self.trained = self._contents.trained
         self.strangers = Strangers(alive, self._is_saved)
         reach, adders = Reach(self._contents), find_adders()
-        reach.add(self.strangers.place_modules(), adders)
+        reach.add(self.strangers.place_modules(), adders, hooks_elsewhere())
         self.strangers.accept()
         self._bulk = reach.bulk
         self.flags = flags = Flags(adders, self._contents.paths)
