@@ -6,6 +6,8 @@
 
 **Fix.** No further kind of flag is looked for. `client/torch/repeats.py` notes the hooks, layers, parameters and parameter groups that each try gains. A repeat that does not gain them raises, before its commit if the try had failed before that. So it does not matter how the flag is kept.
 
+**A failed try.** Hooks were first matched by name alone, so a lambda for one pass hid the loss of another. Their lines now count too.
+
 **Not built.** Refusing as the hook is first added. Nothing shows then whether a flag or the step's number has decided.
 
 **Limits.** A try that fails after setting such a flag, and before adding its hook, shows nothing.

@@ -245,3 +245,12 @@ def test_a_modules_weak_table_and_thread_local_are_put_back(steps):
             model.counts[model] += 1
             model.context.seen.append(step.number)
     assert (model.counts[model], model.context.seen) == (3, [0, 1, 2])
+
+
+def test_a_hook_for_one_pass_does_not_stand_for_a_lost_one_of_its_name(steps):
+    model, hooked = nn.Identity(), defaultdict(bool)
+    with pytest.raises(InputError, match="step 0 added the hook"):
+        for step in steps({0: 0}, model=model):
+            with step, model.register_forward_hook(lambda *_: None):
+                if not hooked[0]:
+                    hooked[0] = bool(model.register_forward_hook(lambda *_: 2))

@@ -116,7 +116,9 @@ class Handles:
 
 def name_of(hook: Any) -> str:
     code = _parts(hook)[0]
-    return str(code.__qualname__ if isinstance(code, type) else code.co_qualname)
+    if isinstance(code, type):
+        return code.__qualname__
+    return f"{code.co_qualname} of line {code.co_firstlineno}"
 
 
 def _kind(hook: Any) -> tuple[Any, ...]:

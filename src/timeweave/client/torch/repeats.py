@@ -65,8 +65,9 @@ class Repeats:
         passing = self._added.copy()  # hooks that this try has added, and removed again
         for part in (self._parts() - self._first).elements() if lacking else ():
             passing[part.name] -= 1
-        for kind, name, owner in lacking:
-            if passing[name] <= 0:
+        for kind, name, owner in lacking.elements():
+            passing[name] -= 1
+            if passing[name] < 0:
                 raise InputError(
                     f"step {self._number} added the {kind} {name} to {owner} before a failure, but "
                     "not when it was repeated: add it before the loop, or decide by step.number or "
