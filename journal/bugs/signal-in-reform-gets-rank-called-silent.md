@@ -4,8 +4,10 @@ Found by a tester, a model that had written none of the code.
 
 **How it showed.** Every rank's signal handler raised, and the program called the same `run` again. In one launch of six the job stood for 20 s, and a live rank "gave no sign of life". The result was right. With twelve such signals, one job ended with "formed without it".
 
-**Cause.** The exception comes after the rank has asked for a reform, which admits it. `run` closes the old group, and the new generation waits for a rank that never attaches. The job's end has not been traced.
+**Cause.** The exception comes after the rank has asked for a reform, which admits it. `run` closes the old group, and the new generation waits for a rank that never attaches. If that befalls every rank, they are taken for replacements, and their state for outdated.
 
-**Fix.** None was tried; this is open. The process would have to withdraw its ticket as it closes, and attach and leave if that comes too late, as a resumption does.
+**Fix.** A repeated call asks with the same ticket, and so enters that generation.
+
+**Open.** The ticket with which `run` itself enters is still forgotten, as `test_so_do_those_that_are_interrupted_as_a_further_run_admits_them` shows. So is any ticket if the next call is of another run.
 
 **Test.** `test_ranks_that_are_interrupted_as_a_reform_admits_them_go_on_in_it` in `tests/client/simulation/test_missed_runs.py`.

@@ -67,6 +67,7 @@ class Joiner:
         self._identity, self._sign_ticket = identity, secrets.token_hex(6)
         self._asker: Asker = Asker(identity, sibling._asker if sibling else None)
         self._attempt = ("", 0)  # a ticket that may yet be admitted, and its agent's incarnation
+        self._has_asked = False
         self._agent: AgentSocket | None = None  # that such a ticket names
 
     def join(
@@ -80,7 +81,9 @@ class Joiner:
         It gives up after the request's patience, or, if there is a `stop`, once that says so.
         Until `enter`, asking again repeats the same attempt. The `offspring` may grow meanwhile.
         """
-        start_s = time.monotonic()
+        if request.ticket and not self._has_asked:  # see `with_open_attempt`
+            self._attempt = request.ticket, request.incarnation
+        start_s, self._has_asked = time.monotonic(), True
         deadline = math.inf if stop else start_s + request.patience_s
         request = replace(request, process=f"{_PROCESS}.{os.getpid()}", protocol=ipc.PROTOCOL)
         agent, self._agent, answer = self._agent, None, Answer()
@@ -164,6 +167,10 @@ class Joiner:
     def enter(self, agent: AgentSocket) -> None:
         """The admission is being used, so a later attempt is for the generation after it."""
         self._attempt = ("", 0)
+
+    def with_open_attempt(self, request: Join) -> Join:
+        """So that a new joiner goes on with an attempt that an exception has interrupted."""
+        return replace(request, ticket=self._attempt[0], incarnation=self._attempt[1])
 
     def depart(self, farewell: Join, timeout_s: float) -> Admission | None:
         """Returns the generation, if one has formed that counts on this process."""

@@ -235,6 +235,7 @@ class Course:
         self._awaited_in: Group | None = None  # where it was behind
         self._place = self.first  # its ranks, and the generation that it was last in
         self._idle: Idle | None = None  # of its last wait for a place
+        self._last_joiner: Joiner | None = None  # whose ticket a reform may have admitted
         self._group: Group | None = None
         self._keeper: Callable[[], Keeper | None] = lambda: None  # of the last run
         self._keepers: weakref.WeakSet[Keeper] = weakref.WeakSet()  # of all runs
@@ -322,6 +323,8 @@ class Course:
         asked = replace(
             asked, generation=place.generation, launch=place.launch, progress=place.progress
         )
+        if self._last_joiner and is_repeated:
+            asked = self._last_joiner.with_open_attempt(asked)
 
         def ask() -> Join:
             custody = loops.custody_of(keeper, since_s, timeout_s)
@@ -376,7 +379,7 @@ class Course:
         """Its group is closed."""
         if group := self._group:
             self._place = group._channel.seat.request(progress=group._channel.ledger.progress)
-            self._group = None
+            self._group, self._last_joiner = None, group._joiner
             loops.note_ending(self.first)
 
     def finish(self, has_taken_part: bool) -> None:

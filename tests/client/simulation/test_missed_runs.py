@@ -190,9 +190,7 @@ def test_a_spare_whose_rate_alone_is_wrong_takes_that_of_the_rest():
         assert killed_after_a_change_by_a_variable(stage, "rate").shards() == [120] * 3
 
 
-@pytest.mark.xfail(strict=True, reason="it forgets the ticket that the reform admits")
-@pytest.mark.parametrize("ranks", [(1,), (0, 1, 2), (0, 1, 2) * 2], ids=str)
-def test_ranks_that_are_interrupted_as_a_reform_admits_them_go_on_in_it(ranks, monkeypatch):
+def interrupt_admissions(ranks, monkeypatch, cause):
     def interrupted(joiner, *given, real=Joiner._ask):
         answer, rank = real(joiner, *given), joiner._identity.ranks[0]
         if answer.membership and answer.membership.generation and rank in signals:
@@ -200,22 +198,31 @@ def test_ranks_that_are_interrupted_as_a_reform_admits_them_go_on_in_it(ranks, m
             raise LookupError
         return answer
 
-    def program(job, _, run):
+    def program(job, state, run):
         def compute(group, state):
             if state.step == 2 and not group.generation:
-                group.abort()
+                cause(group)
             job.compute(group, state)
 
-        state = State()
         while state.step < 6:
             with suppress(LookupError):
-                run(state, compute, nothing, 6, on_failure=lambda it: kinds.append(it.kind))
+                run(state, compute, job.apply, 6, on_failure=lambda it: kinds.append(it.kind))
 
     monkeypatch.setattr(Joiner, "_ask", interrupted)
     with staged(3) as stage:
         signals, kinds = list(ranks), []
-        assert len(Job(stage, program, 3, spares=0).shards()) == 3
+        assert Job(stage, program, 3, spares=0).shards() == [6] * 3
         assert not signals and "silent" not in kinds
+
+
+@pytest.mark.parametrize("ranks", [(1,), (0, 1, 2), (0, 1, 2) * 2], ids=str)
+def test_ranks_that_are_interrupted_as_a_reform_admits_them_go_on_in_it(ranks, monkeypatch):
+    interrupt_admissions(ranks, monkeypatch, lambda group: group.abort())
+
+
+@pytest.mark.xfail(strict=True, reason="it forgets the ticket that is admitted")
+def test_so_do_those_that_are_interrupted_as_a_further_run_admits_them(monkeypatch):
+    interrupt_admissions((0, 1, 2), monkeypatch, lambda _: [][0])
 
 
 class EndOfEpoch(Exception):
