@@ -9,7 +9,7 @@ import pytest
 from benchmarks.clusters import leaf_spine
 from benchmarks.learning import HashedFabric, SimulatedLoop, far_routes
 from tests.survey.test_survey import leaves, three_tiers
-from timeweave.agent.ecmp import messages, sparing
+from timeweave.agent.ecmp import messages, sparing, tracer
 from timeweave.agent.ecmp.race import Race
 from timeweave.agent.ecmp.strands import Strands
 from timeweave.model.addresses import reverse
@@ -144,6 +144,27 @@ def test_strands_leave_a_spared_cable_both_ways(tmp_path, monkeypatch):
         assert not crossing()
 
     simulated(scenario, leaves(2, 2, 3), tmp_path)
+
+
+def test_on_a_busy_host_frames_leave_it_before_other_probes_go(tmp_path, monkeypatch):
+    async def scenario(fabric, routes):
+        async def swap(lane, flow):
+            strands.ports[lane] = flow.source_port
+
+        strands, ends = Strands(), fabric.locations.ends(route := routes[0])
+        strands.ports = {bytes([number]): 40_000 + number for number in range(16)}
+        strands.handles, cable = dict(strands.ports), frozenset([route[1], route[1] ^ 1])
+        monkeypatch.setattr(sparing, "unpack_lane", lambda _: ends)
+        mover = sparing.Sparing(fabric.hosts[fabric.table.tail[route[0]]], strands, None, None)
+        mover._swap = swap
+        await asyncio.sleep(10)
+        mover.spare(cable)
+        await asyncio.sleep(12)
+        mover.close()
+        assert all(map(mover._frames_are_clear, strands.ports))
+
+    monkeypatch.setattr(tracer, "HOST_PROBES_PER_S", tracer.BUSY_HOST_PROBES_PER_S)
+    simulated(scenario, leaves(2, 2, 8), tmp_path)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a probe can tell a port's path")

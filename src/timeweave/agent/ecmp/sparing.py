@@ -21,7 +21,7 @@ from timeweave.agent.ecmp.book import Ends
 from timeweave.agent.ecmp.search import LUCK, REST_S
 from timeweave.agent.ecmp.service import OPEN_WAIT_S, Steering
 from timeweave.agent.ecmp.strands import Strands
-from timeweave.agent.ecmp.tracer import FIND_USED
+from timeweave.agent.ecmp.tracer import FIND_USED, LEAVE
 from timeweave.agent.lanes import unpack_lane
 from timeweave.agent.probe import writable
 from timeweave.model.routes import Route
@@ -100,7 +100,8 @@ class Sparing:
                     if not self._should_move(lane):
                         return
                     flow = Flow(ends[0], steering.book.page(ends).next_port(), *ends[1:])
-                    path = await steering.tracer.trace(flow, choices, FIND_USED)
+                    need = FIND_USED if self._frames_are_clear(lane) else LEAVE
+                    path = await steering.tracer.trace(flow, choices, need)
                 if not (path and self._is_clear(path)):
                     continue
                 back: Route = ()

@@ -23,6 +23,7 @@ Probe = Callable[[Flow, int, float], Awaitable[str | None]]
 # What a probe is for, most urgent first. Each is also the tokens that it leaves for the rest.
 FIND_USED, MIRROR_USED, FIND_SPARE, MIRROR_SPARE = NEEDS = range(4)
 SPARE = FIND_SPARE - FIND_USED
+LEAVE = -1  # to get frames off a spared link. It may overdraw its host's tokens, but no switch's
 
 ANSWERS_PER_S, BURST = 0.95, 6  # by default Linux answers each address once a second, 6 at once
 SWITCH_ANSWERS_PER_S = 500  # what all hosts together may ask of a switch: half of Linux's default
@@ -221,12 +222,15 @@ class Tracer:
         if not depths:
             return inf, 0, frozenset()
         hops = {depth: frozenset(path[depth] for path in paths) for depth in depths}
-        turn_s, depth = min((self._budget(source, hops[d]).ready_s(need), d) for d in depths)
+        reserve = max(need, 0)
+        turn_s, depth = min((self._budget(source, hops[d]).ready_s(reserve), d) for d in depths)
         now_s = asyncio.get_running_loop().time()
         turn_s = max(turn_s, now_s + WAIT_S) if self.is_paused() else turn_s
         # Those who wait for one budget look again at random, about as often as it has a token.
         shared = max(self._shared(need), key=lambda each: each.ready_s(need))
-        if shared.ready_s(need) > max(turn_s, now_s):
+        if need == LEAVE:
+            turn_s = max(turn_s, shared.ready_s(-2 * BURST))
+        elif shared.ready_s(need) > max(turn_s, now_s):
             waiting = sum(map(len, self._budgets.values()))
             turn_s = shared.ready_s(need) + 2 * random() * waiting * max(
                 shared.gap_s, self._host_gap_s
