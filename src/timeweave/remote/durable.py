@@ -18,6 +18,19 @@ def sync_folder(folder: Path) -> None:
         os.close(descriptor)
 
 
+def sync_tree(folder: Path) -> None:
+    """All that can be read in it, and its own name. A copy by `cp` is only in memory at first."""
+    for parent, _, names in os.walk(folder, followlinks=True):
+        for path in filter(os.path.isfile, (Path(parent, name) for name in names)):
+            with suppress(PermissionError, FileNotFoundError), path.open("rb") as file:
+                os.fsync(file.fileno())
+        with suppress(FileNotFoundError):
+            sync_folder(Path(parent))
+    for above in folder.resolve().parents:
+        with suppress(OSError):  # it may be another's, or on a file system that cannot be written
+            sync_folder(above)
+
+
 def make_folder(folder: Path, mode: int = 0o700) -> None:
     """Create a private folder, and ordinary parents, for good."""
     if not folder.is_dir():

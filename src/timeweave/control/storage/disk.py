@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from timeweave.errors import InputError, Unavailable
-from timeweave.remote.durable import make_folder
+from timeweave.remote.durable import make_folder, sync_tree
 
 T = TypeVar("T")
 
@@ -58,11 +58,12 @@ class Watchdog:
 
 @contextmanager
 def exclusive(folder: Path) -> Iterator[None]:
-    """Keep every other controller out of a data folder."""
+    """Keep every other controller out of a data folder, and make what is in it durable."""
     make_folder(folder)
     with (folder / "lock").open("a") as lock:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise InputError(f"a running controller is using {folder}") from None
+        sync_tree(folder)
         yield
