@@ -173,6 +173,22 @@ def test_a_grant_from_after_the_restore_waits_for_no_host(tmp_path, short_hearin
         assert admits(StateDir(tmp_path / "new"), timeout_s=10)
 
 
+@pytest.mark.parametrize("is_restored", [False, True], ids=["restart", "restore"])
+def test_nor_after_a_restart_unless_that_is_another_restore(tmp_path, short_hearing, is_restored):
+    lost = Revoked(tmp_path, [1])
+    (lost.service.state.path / REVOCATIONS).rmdir()
+    with lost.service.running():
+        lost.beat(1)
+        era = lost.service.call("GET", "/v1/restore")["era"]
+        new = lost.service.state.grant("eve", tmp_path / "new", era=era)
+    if is_restored:
+        restore(shutil.copytree(tmp_path / "data", tmp_path / "later"), tmp_path / "data")
+    with lost.service.running():
+        lost.beat(1)
+        with pytest.raises(Unavailable) if is_restored else contextlib.nullcontext():
+            assert admits(new, timeout_s=3 if is_restored else 10)
+
+
 def test_nor_does_one_that_a_launch_on_a_testbed_makes(tmp_path, short_hearing, monkeypatch):
     monkeypatch.setattr(launch, "ASK_FOR_S", 30)
     lost = Revoked(tmp_path, [1])
@@ -181,9 +197,9 @@ def test_nor_does_one_that_a_launch_on_a_testbed_makes(tmp_path, short_hearing, 
         assert admits(launch._grant(lost.service.state, "job", tmp_path / "new", "one"), 10)
 
 
-def ask_as_a_spare(state):
+def ask_as_a_spare(state, rank=2):
     group = credentials.group_prefix(state.owner, "g") + "g"
-    join = Join("job", group, "ticket", "r0s1", 1, (2,), 2, admit=True, spares=1)
+    join = Join("job", group, "ticket", "r0s1", 1, (rank,), 2, admit=True, spares=1)
     return Controllers(state).call("POST", PATH, join, into=Answer, timeout_s=5)
 
 
@@ -195,13 +211,21 @@ def test_a_spare_waits_while_only_a_silent_host_knows_of_its_revocation(tmp_path
             ask_as_a_spare(lost.bob)
 
 
-@pytest.mark.xfail(reason="it looks like a revoked one", strict=True, raises=Unavailable)
-def test_a_good_spare_does_not_wait(tmp_path, short_hearing):
+def test_a_spare_that_is_known_as_revoked_is_refused_and_a_new_rank_waits(tmp_path, short_hearing):
     lost = Revoked(tmp_path, [1])
     with lost.service.running():
         lost.beat(1, 2)
         with pytest.raises(Refused, match="revoked"):
             ask_as_a_spare(lost.bob)
+        with pytest.raises(Unavailable):
+            ask_as_a_spare(lost.ann, rank=0)
+
+
+@pytest.mark.xfail(reason="it looks like a revoked one", strict=True, raises=Unavailable)
+def test_a_good_spare_does_not_wait(tmp_path, short_hearing):
+    lost = Revoked(tmp_path, [1])
+    with lost.service.running():
+        lost.beat(1, 2)
         assert ask_as_a_spare(lost.ann).membership is None
 
 

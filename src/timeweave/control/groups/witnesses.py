@@ -29,7 +29,7 @@ from xxhash import xxh3_64_intdigest
 
 from timeweave.control.groups.archive import KEPT_RECORDS, PREFIX, Archive
 from timeweave.control.groups.generations import Record, Wait, ranks_of
-from timeweave.control.storage.lineage import LINEAGE_KEY, Era, Position
+from timeweave.control.storage.lineage import KEPT_ERAS, LINEAGE_KEY, Era, Position
 from timeweave.control.storage.store import EPOCH_KEY, Store, new_epoch
 from timeweave.errors import Unavailable
 from timeweave.model.hostlist import compress
@@ -59,6 +59,10 @@ class _Hearing(msgspec.Struct):
     forgot: dict[str, int] = {}  # by host: the last hearing at which it remembered nothing
     is_restored: bool = False  # or may be, and some host has yet to tell of its revocations
     marks: dict[str, int] = {}  # by host, a revision that it has shown that it knows
+    exempt: tuple[str, ...] = ()  # the earlier eras since a restore, whose grants need not wait
+
+    def suspect_restore(self) -> None:
+        self.is_restored, self.exempt = True, ()
 
     def followed(self, era: Era, launches: Iterable[int], agents: Iterable[str]) -> _Hearing:
         """Another start settles none of its doubts."""
@@ -68,7 +72,8 @@ class _Hearing(msgspec.Struct):
         forgot = self.forgot if since else {}
         is_restored = era.is_restore or self.is_restored
         doubts = inherited, self.number + 1, since, set(agents), forgot, is_restored
-        return _Hearing(era.token, False, set(), *doubts, self.marks)
+        exempt = (*self.exempt, self.era) if self.is_restored and not era.is_restore else ()
+        return _Hearing(era.token, False, set(), *doubts, self.marks, exempt[-KEPT_ERAS:])
 
 
 def _key(group: str) -> int:
@@ -114,7 +119,8 @@ class Witnesses:
         if (eras := self._position.lineage) and self._hearing.era != eras[-1].token:
             groups = (entry.key.removeprefix(PREFIX) for entry in await self._store.scan(PREFIX))
             self._hearing = self._hearing.followed(eras[-1], map(_key, groups), self._agents())
-            self._hearing.is_restored |= not self._has_notes
+            if not self._has_notes:
+                self._hearing.suspect_restore()
             self._save()
         self._began_s = time.monotonic()
 
@@ -138,7 +144,8 @@ class Witnesses:
         if not self.epoch and await self._lacks(testimony) and not self.epoch:
             log.warning("the store lacks changes that a host remembers", extra={"host": host})
             self._write(EPOCH_KEY, epoch := new_epoch()[EPOCH_KEY])
-            self.epoch, self._hearing.is_restored = epoch.decode(), True
+            self.epoch = epoch.decode()
+            self._hearing.suspect_restore()
             self._save()
 
     def note_heard(self, host: str, mark: Mark | None) -> bool:
@@ -187,7 +194,8 @@ class Witnesses:
 
     def can_judge(self, era: str = "") -> bool:
         """Rule 4. Until then a grant may be one whose revocation only the hosts remember."""
-        return self.is_over() and (self._has_recalled() or era == self._hearing.era)
+        is_newer = era == self._hearing.era or era in self._hearing.exempt
+        return self.is_over() and (self._has_recalled() or is_newer)
 
     async def until_can_judge(self, era: str) -> None:
         due_s = time.monotonic() + HEARING_S + LOOK_S
