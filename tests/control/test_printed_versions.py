@@ -94,3 +94,21 @@ def test_a_host_in_no_group_is_checked_like_any_other(service):
     apply(service, leaf_spine(3, 4, 2))
     with pytest.raises(Refused, match=hosts[-1]):
         roll_back(service, version)
+
+
+def test_a_rollback_undoes_a_submit_that_changed_no_schedule(service):
+    submit(service, 4, 4)
+    group = GroupRequest("all-to-all", (service.hosts[0],), size=SIZE)
+    before, last = (service.submit("train", groups=(group,) * count) for count in (2, 3))
+    assert versions_of(before) == versions_of(last)
+    for _ in range(2):
+        plans = service.command("schedule", "rollback", "train")["plans"]
+        assert [(it["version"], it["copies"]) for it in plans] == [(before.version, 2)]
+
+
+def test_a_version_that_two_submits_share_is_refused_once_the_job_is_back_on_the_first(service):
+    alone = [GroupRequest("all-to-all", (host,), size=SIZE) for host in service.hosts[:3]]
+    (shared,) = {service.submit("train", groups=tuple(alone[:n])).version for n in (2, 3)}
+    service.command("schedule", "rollback", "train")
+    with pytest.raises(Refused, match="different groups"):
+        roll_back(service, shared)

@@ -89,7 +89,8 @@ def rollback(service: Service, target: str, version: str | None, name: str) -> N
             raise Refused(f"the job {target!r} has no earlier version")
     request, path = admin.Rollback(version or target, name), f"/v1/schedules/rollback{query}"
     now = service.call("POST", path, request, into=admin.JobInfo)
-    if query and {it.version for it in now.plans} == {it.version for it in jobs[name].plans}:
+    had = {it.version for it in jobs[name].plans} if query and jobs[name].pin else None
+    if had == {it.version for it in now.plans}:
         click.echo(f"{name} is rolled back already: name a version to go further", err=True)
     service.show_job(now)
 

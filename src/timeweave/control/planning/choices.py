@@ -57,7 +57,8 @@ class Choices(Desk):
         old = next((it for it in self._assignments.plans_with(version) if it.job == name), old)
         whole = self._whole(name, version, as_previous)
         olds = self._versions.plans_of(whole) if whole else [old]
-        if self._has_carried(name, olds):
+        present = self._catalog.jobs.get(name, Job()).answer
+        if (whole or present).layout == present.layout and self._has_carried(name, olds):
             earlier = whole if as_previous else None
             return change.once(subject_of(name), lambda: self._keep_pins(name, earlier))
         async with AsyncExitStack() as files:
@@ -72,8 +73,9 @@ class Choices(Desk):
             return previous
         answers, own = self._catalog.answers, self._answer(name, version)
         if version == job.answer.version and not job.answer.alone:
-            is_anothers = own.ambiguous and answers.differ(own, job.answer)
-            return own if own.printed and not is_anothers else job.answer
+            if own.ambiguous and answers.differ(own, job.answer):
+                raise _shared(version)
+            return own if own.printed else job.answer
         if own.plans:
             return self._agreed([own])
         if as_previous and job.answer.shape:
@@ -88,8 +90,7 @@ class Choices(Desk):
         """One of those that a version stands for, if they all have the same groups."""
         whole = max(wholes, key=lambda it: (it.partial, it.printed))
         if any(it.ambiguous or self._catalog.answers.differ(it, whole) for it in wholes):
-            cause = f"submits with different groups were given {whole.version}"
-            raise Refused(f"{cause}: submit the workload that you want again", 409)
+            raise _shared(whole.version)
         return whole
 
     async def _carry(self, files: AsyncExitStack, name: str, old: Plan, is_group: bool) -> Plan:
@@ -262,6 +263,11 @@ class Choices(Desk):
         if demand != plan.demand and (relays or self._assignments.alone(demand).breaks(plan)):
             raise Refused("it does not keep to the job's `avoid_links` and `no_relay`", 409)
         return replace(plan, demand=demand)
+
+
+def _shared(version: str) -> Refused:
+    cause = f"submits with different groups were given {version}"
+    return Refused(f"{cause}: submit the workload that you want again", 409)
 
 
 def _likeness(group: Demand, demand: Demand) -> tuple[bool, ...]:

@@ -65,6 +65,11 @@ class Answer(msgspec.Struct, frozen=True, dict=True):
     def version(self) -> str:
         return self.versions[self.lead] if self.plans else ""
 
+    @property
+    def layout(self) -> tuple[object, ...]:
+        """What a submit can change with no change of any schedule."""
+        return self.shape, self.extent, self.copies
+
 
 class Job(msgspec.Struct, frozen=True):
     answer: Answer = Answer()
