@@ -15,3 +15,5 @@ Of simulated stories of a crawling port and a long restart, 7 of 120 were late w
 **Left.** A host whose own queue holds 8 s heard of the failure at 31 and 33 s, in 2 of 300 stories. In a third the rerun is still spared, and fails at 44 s.
 
 **Tests.** The first two of `tests/simulation/test_second_faults.py`.
+
+`test_a_host_behind_a_queue_of_8_s_hears_in_time_after_a_long_restart` shows the error after 33 s, and is expected to fail.

@@ -9,3 +9,5 @@ A model found it by reading [an earlier fix](send-late-after-two-kills.md), and 
 **What is left.** Agents list no routes, and nothing while they restart.
 
 **Test.** `test_a_replaced_process_that_lives_on_is_only_late_in_its_old_subgroup` in `tests/client/simulation/test_lost_agent.py`.
+
+`test_a_replaced_process_is_not_called_exited_while_its_own_agent_restarts` shows what is left, and is expected to fail. The restart fails the subgroup's call too.

@@ -1,0 +1,84 @@
+"""Steps that miss the targets of docs/benchmarks.md, and links that are rated wrongly.
+
+Each test tries several seeds, and ends at the first that fails.
+"""
+
+from dataclasses import replace
+from itertools import count
+
+from benchmarks import clusters, switches
+from benchmarks.simulated import Scene, simulate
+from tests.simulated import test_long_links
+from tests.simulation.job import require
+from tests.simulation.test_crawling_ports import still_open
+from timeweave.model.faults import Fault
+from timeweave.model.topology import Host, Link, Switch, Topology
+
+WORST = 1.3  # times the bound
+ADAPTED = 1 + 2 + switches.ADAPTING_STEPS  # the first such step, after a fault in step 2
+
+
+def runs(scene, may_fail=False):
+    """A clock that ticks as it is read stands in for the agents' processor time."""
+    for seed in range(1, 13):
+        result = simulate(replace(scene, seed=seed, processor_clock=count(0, 50e-6).__next__))
+        assert result.ok or may_fail
+        yield result.steps
+
+
+def require_within(most, steps):
+    ratios = [round(step.ratio, 2) for step in steps]
+    require(max(ratios) <= most, f"steps took {ratios} times the bound")
+
+
+def beside_a_slow_uplink(**options):
+    topology = switches.fabric(0)
+    job = clusters.whole_cluster(topology, "all-to-all", switches.PAIR_BYTES * len(topology.hosts))
+    return Scene(job, 14, switches.slow_uplink(topology, 2), slowdown=1000, gap_s=0.05, **options)
+
+
+@still_open("no new connection moves a pair's frames off the slow uplink")
+def test_steps_settle_beside_a_slow_uplink_where_switches_ignore_ports():
+    for steps in runs(beside_a_slow_uplink(ignores_ports=True)):
+        require_within(WORST, steps[ADAPTED:])
+
+
+@still_open("some settled steps are far slower than the rest")
+def test_steps_settle_beside_a_slow_uplink_with_no_route_known():
+    for steps in runs(beside_a_slow_uplink(silent_switches=True)):
+        require_within(WORST, steps[ADAPTED:])
+
+
+@still_open("its connections start with small windows")
+def test_a_first_step_across_two_sites_takes_at_most_twice_the_bound():
+    for steps in runs(test_long_links.scene(0.024, steps=1, warm_up_steps=0, connects=True)):
+        require_within(2, steps)
+
+
+@still_open("with few frames in a step, the coordinator's estimate is far off")
+def test_an_uplink_at_a_tenth_between_two_leaves_is_rated_so():
+    hosts, leaves = tuple(Host(f"h{n}") for n in range(4)), ["leaf0", "leaf1"]
+    links = [Link(host.name, leaves[n // 2], 100, 2) for n, host in enumerate(hosts)]
+    links += [Link(leaf, "spine", 100, 3) for leaf in leaves]
+    topology = Topology(hosts, tuple(links), tuple(map(Switch, [*leaves, "spine"])))
+    fault = Fault("degrade-link", 1, factor=0.1, tail="leaf1", head="spine", expect="complete")
+    job = clusters.whole_cluster(topology, "all-to-all", 1 << 19)
+    for steps in runs(Scene(job, 6, [fault], slowdown=3000)):
+        rated = {factor for step in steps for factor in step.reported.values()}
+        require(rated and all(0.05 < each < 0.2 for each in rated), f"it was rated at {rated}")
+
+
+@still_open("an agent's delay passes for a queue")
+def test_agents_that_are_short_of_processor_time_get_no_healthy_link_rated_slow():
+    topology = clusters.hashed(clusters.leaf_spine(racks=4, servers=2, spines=2))
+    job = clusters.whole_cluster(topology, "all-to-all", 4 << 20)
+    for steps in runs(Scene(job, 4, slowdown=100, processor_factor=20)):
+        for step in steps:
+            require(not step.reported, f"rated slow: {step.reported}")
+
+
+@still_open("a root that falls behind takes itself for cut off")
+def test_a_first_call_finishes_though_its_agents_are_short_of_processor_time():
+    job = clusters.whole_cluster(clusters.leaf_spine(4, 8, 2, ranks=1), "all-to-all", 2048)
+    for steps in runs(Scene(job, 1, slowdown=100, processor_factor=25), may_fail=True):
+        require(not steps[0].error, steps[0].error)
