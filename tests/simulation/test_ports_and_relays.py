@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tests.simulation.job import Job
 from tests.simulation.network import Connection
+from tests.simulation.network import Host as Machine
 from tests.simulation.test_promises import GBPS, finish, line, start
 from timeweave.model.topology import Host, Link, Switch, Topology
 
@@ -95,3 +96,9 @@ def test_a_paused_host_is_not_called_dead_for_a_port_that_rejects_connections(mo
     network.hosts[1].pause()
     network.at(8, network.hosts[1].resume)
     assert not any(finish(job))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a death beside a cut")
+def test_nor_is_a_whole_machine_that_stands_still(monkeypatch):
+    monkeypatch.setattr(Machine, "accepts", lambda *_: None)
+    test_a_paused_host_is_not_called_dead_for_a_port_that_rejects_connections(monkeypatch)

@@ -54,3 +54,21 @@ def test_a_small_mtu_that_tcp_allows_for_costs_no_host_when_others_freeze(frozen
     contact = small.node.test_contact((other.name, other.incarnation), [small.name, other.name])
     network.run(network.now + 10)
     assert contact.reached
+
+
+@pytest.mark.parametrize("ports", ["links_in", "links_out"])
+@pytest.mark.parametrize("victim", [0, 1])
+def test_a_group_of_two_hosts_blames_the_right_one(victim, ports):
+    job = start(star().slowed(10), "all-to-all", 15000, hosts=(0, 1))
+    job.network.largest[getattr(job.network.fabric.table, ports)[victim][0]] = 1500
+    assert all(finish(job))
+    assert {client.blamed for client in job.clients} == {(f"h{victim}",)}
+
+
+def test_a_sender_does_not_blame_itself_for_other_hosts_that_have_no_agent():
+    job = start(star().slowed(10), "all-to-all", 15000, hosts=(0, 1))
+    for host in job.network.hosts[2:]:
+        host.kill()
+    job.network.largest[job.network.fabric.table.links_in[1][0]] = 1500
+    assert all(finish(job))
+    assert {client.blamed for client in job.clients} == {("h1",)}

@@ -21,10 +21,12 @@ from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.messages import Probe
 from timeweave.protocol.exchange.experts.instalments import AnyStep
+from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness import timing
 
 PROMPT_S = 0.1  # a queue that delays a probe by less starves no connection
 OWN_LOSSES = 4
+OUTSIDERS = 3  # that a host probes at once, if its group has no third
 PROBED_PEERS = 2  # at a time
 LARGE_GAP_S = 1.25  # the least between two large probes
 LARGE_SHARE = 0.25  # of a way's rate, that those of all hosts may take
@@ -72,7 +74,10 @@ class Cuts:
 
     def on_probe(self, probe: Probe, arrived_s: float) -> None:
         if probe.peer == self._context.roster.me:
-            self._own = _Tries(arrived_s)
+            if probe.padding:
+                self._own = _Tries(arrived_s)
+            elif self._own.since_s == -inf:
+                self._own.count += 1
             return
         deaf, due_s = self._deaf[probe.peer], probe.due_s
         if probe.padding:
@@ -142,12 +147,31 @@ class Cuts:
     def _probe_another(self) -> None:
         site, roster, count = self._context.site, self._context.roster, self._own.count
         others = [h for p, h in enumerate(roster.hosts) if p != roster.me and p not in self._deaf]
-        fabric, salt = site.fabric, next(site.serials)
-        out = others and site.path(fabric, site.host, others[count % len(others)], {}, salt)
-        if out and (back := fabric.retrace(out, {}, salt)):
-            way = fabric.way(out, salt) + fabric.way(back, salt)
-            site.post_padded(way, Probe(roster.id, roster.me, 0.0))
+        probe = Probe(roster.id, roster.me, 0.0)
+        if others and (way := self._there_and_back(others[count % len(others)])):
+            site.post_padded(way, probe)
             self._own.count += 1
+        elif len(roster.hosts) == 2:
+            # Such a host may have no agent, so a try counts only once a small probe is back.
+            for way in filter(None, map(self._there_and_back, self._outsiders())):
+                site.post_padded(way, probe)
+                site.post(way, probe)
+
+    def _outsiders(self) -> list[str]:
+        """A few hosts of no part in the group, and first those that this one knows from others."""
+        context, topology = self._context, self._context.site.fabric.topology
+        me, count = topology.index.get(context.site.host, 0), len(topology.hosts)
+        near = (topology.names[(me + offset) % count] for offset in (1, -1, 2, -2))
+        hosts = dict.fromkeys([*context.peers.hosts, *near])
+        return [host for host in hosts if host not in context.roster.hosts][:OUTSIDERS]
+
+    def _there_and_back(self, host: str) -> Way | None:
+        site = self._context.site
+        fabric, salt = site.fabric, next(site.serials)
+        out = site.path(fabric, site.host, host, {}, salt)
+        if out and (back := fabric.retrace(out, {}, salt)):
+            return fabric.way(out, salt) + fabric.way(back, salt)
+        return None
 
 
 def _longest(times_s: Mapping[int, float], least_s: float, count: int) -> set[int]:

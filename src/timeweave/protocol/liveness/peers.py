@@ -384,6 +384,10 @@ class Peers:
             del self._peers[peer.agent]
 
     @property
+    def hosts(self) -> list[str]:
+        return [host for host, _ in self._peers]
+
+    @property
     def calm(self) -> bool:
         """Whether nobody is in doubt, which spares each of many groups a look of its own."""
         if (now := self.clock.now()) > self._calm_s + timing.URGENT_PULSE_S:
