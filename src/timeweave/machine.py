@@ -4,11 +4,18 @@ import _thread
 import contextlib
 import ctypes
 import os
+import re
 import resource
 import socket
 from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
 
 QUICKLY_FREED_BYTES = 16 << 20  # the kernel takes about a millisecond over so much
+_MEMORY_FILES = {
+    "": ("max", "current", "swap.max"),
+    "memory": ("limit_in_bytes", "usage_in_bytes", "swappiness"),
+}
 _MFD_CLOEXEC = 1
 _SYS_PIDFD_OPEN = 434  # the same on every architecture; glibc wraps it only from 2.36
 
@@ -25,6 +32,35 @@ def peak_private_bytes(pid: int) -> int:
     with open(f"/proc/{pid}/status") as lines:
         status = {key: value.split() for key, _, value in (line.partition(":") for line in lines)}
     return 1024 * (int(status["VmHWM"][0]) - int(status["RssShmem"][0]))
+
+
+class MemoryGroup(NamedTuple):
+    """The files of a control group that counts this process's memory."""
+
+    limit: Path
+    usage: Path
+    statistics: Path
+    may_swap: bool
+
+
+def memory_groups(root: Path = Path("/")) -> list[MemoryGroup]:
+    """Its own and all that enclose it, of either version. A container sees its own as the top."""
+
+    def read(path: Path) -> str:
+        with contextlib.suppress(OSError):
+            return path.read_text().strip()
+        return ""
+
+    groups = []
+    has_swap = bool(re.search(r"SwapTotal:\s*[1-9]", read(root / "proc/meminfo")))
+    for kind, path in re.findall(r"^\d+:(|memory):/(.*)", read(root / "proc/self/cgroup"), re.M):
+        for group in (Path(path), *Path(path).parents):
+            folder = root / "sys/fs/cgroup" / kind / group
+            limit, usage, swap = (folder / f"memory.{name}" for name in _MEMORY_FILES[kind])
+            if read(limit):
+                may_swap = has_swap and read(swap) != "0"
+                groups.append(MemoryGroup(limit, usage, folder / "memory.stat", may_swap))
+    return groups
 
 
 def allow_many_files() -> None:

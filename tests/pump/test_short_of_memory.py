@@ -10,6 +10,8 @@ import numpy as np
 import pytest
 
 from tests.pump.rig import GROUP, Rig, noise, stream
+from timeweave.machine import memory_groups
+from timeweave.pump.library import heed_limits, native
 from timeweave.pump.program import Builder
 from timeweave.pump.tables import FOLD, RECEIVE, SEND
 
@@ -29,7 +31,7 @@ def keeping(kind):
     return builder
 
 
-def suffer(case, free_bytes):
+def suffer(case, free_bytes, leave_only=leave_only):
     with Rig(3, threads=0) as rig:
         sender, middle, _ = rig.hosts
         large, small, out = np.zeros(SIZE, np.uint8), noise(5000), np.zeros(5000, np.uint8)
@@ -64,8 +66,54 @@ def suffer(case, free_bytes):
         assert (out == small).all()
 
 
+def in_a_process(call):
+    program = f"from tests.pump.test_short_of_memory import *; {call}"
+    subprocess.run([sys.executable, "-c", program], cwd=Path(__file__).parents[2], check=True)
+
+
 @pytest.mark.parametrize("free_bytes", [8 << 20, 48 << 20])
 @pytest.mark.parametrize("case", ["received", "summed", "relayed", "tables"])
 def test_the_process_goes_on(case, free_bytes):
-    program = f"from tests.pump.test_short_of_memory import suffer; suffer({case!r}, {free_bytes})"
-    subprocess.run([sys.executable, "-c", program], cwd=Path(__file__).parents[2], check=True)
+    in_a_process(f"suffer({case!r}, {free_bytes})")
+
+
+def enter_cgroup(root, free_bytes, version=2, limit=1 << 30, cached_bytes=0, swap_kib=0):
+    """A mock of the kernel's files. The limit is on the group that encloses the process's own."""
+    used, cache = (1 << 30) - free_bytes, f"inactive_file {cached_bytes}\n"
+    files = {
+        "proc/self/cgroup": "0::/pod/agent\n",
+        "sys/fs/cgroup/pod/memory.max": limit,
+        "sys/fs/cgroup/pod/memory.current": used,
+        "sys/fs/cgroup/pod/memory.stat": f"anon 1\nfile {used}\n{cache}active_file 0\n",
+    }
+    if version == 1:
+        files = {
+            "proc/self/cgroup": "4:memory:/pod/agent\n1:cpu:/\n0::/\n",
+            "sys/fs/cgroup/memory/pod/memory.limit_in_bytes": limit,
+            "sys/fs/cgroup/memory/pod/memory.usage_in_bytes": used,
+            "sys/fs/cgroup/memory/pod/memory.stat": f"rss 0\ntotal_{cache}total_active_file 0\n",
+        }
+    for name, text in (files | {"proc/meminfo": f"SwapTotal:   {swap_kib} kB\n"}).items():
+        Path(root, name).parent.mkdir(parents=True, exist_ok=True)
+        Path(root, name).write_text(str(text))
+    heed_limits(memory_groups(Path(root)))
+    return bool(native.pump_has_memory(0))
+
+
+@pytest.mark.parametrize("case", ["received", "summed", "relayed", "tables"])
+def test_so_it_does_in_a_cgroup_that_would_kill_it(case, tmp_path):
+    in_a_process(f"suffer({case!r}, 8 << 20, lambda free: enter_cgroup('{tmp_path}', free))")
+
+
+@pytest.mark.parametrize(
+    ("group", "has_room"),
+    [
+        ("version=1", False),
+        ("version=1, cached_bytes=1 << 25", True),
+        ("cached_bytes=1 << 25", True),
+        ("limit='max'", True),
+        ("swap_kib=1 << 20", True),
+    ],
+)
+def test_a_cgroup_is_full_only_if_the_kernel_can_make_no_room(group, has_room, tmp_path):
+    in_a_process(f"assert enter_cgroup('{tmp_path}', 8 << 20, {group}) is {has_room}")

@@ -27,9 +27,10 @@ from timeweave.agent.threads import crew
 from timeweave.agent.thrift import give_back_forever
 from timeweave.agent.transport import Transport
 from timeweave.errors import TimeweaveError
-from timeweave.machine import allow_many_files, cores
+from timeweave.machine import allow_many_files, cores, memory_groups
 from timeweave.protocol.node import Node
 from timeweave.protocol.world import T
+from timeweave.pump.library import heed_limits
 from timeweave.pump.pump import Pump
 from timeweave.remote.connection import Controllers
 from timeweave.remote.messages import Registration
@@ -148,6 +149,7 @@ async def _serve(
 def serve(state: StateDir, host: str, listen: str, advertise: str, port: int, cache: Path) -> None:
     """Run until SIGTERM or SIGINT. `cache` is a folder for what the next agent need not relearn."""
     allow_many_files()
+    heed_limits(memory_groups())
     crew.hire()
     with contextlib.suppress(asyncio.CancelledError):
         uvloop.run(_serve(state, host, listen, advertise, port, cache))

@@ -9,6 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from timeweave.errors import InputError
+from timeweave.machine import memory_groups
 from timeweave.model.units import format_size
 
 # Both are below any use that was measured, so that no plan is refused which would have fitted.
@@ -33,7 +34,6 @@ def _spare_bytes() -> Iterator[int]:
     yield used["MemAvailable"] + used["SwapFree"]
     if (addresses := resource.getrlimit(resource.RLIMIT_AS)[0]) != resource.RLIM_INFINITY:
         yield addresses - used["VmSize"] - THREAD_ADDRESS_BYTES
-    for path in re.findall(r"^0::(.*)", Path("/proc/self/cgroup").read_text(), re.M):
-        for group in (Path(path), *Path(path).parents):
-            with suppress(OSError, ValueError):  # it has no limit
-                yield int(Path(f"/sys/fs/cgroup/{group}/memory.max").read_text())
+    for group in memory_groups():
+        with suppress(OSError, ValueError):  # it has no limit
+            yield int(group.limit.read_text())

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ctypes
+import os
 from ctypes import c_char_p, c_double, c_int, c_int32, c_int64, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 
@@ -10,6 +11,7 @@ import numpy as np
 import xxhash._xxhash
 
 from timeweave.errors import TimeweaveError
+from timeweave.machine import MemoryGroup
 
 ITEM_BYTES = 192  # at most, of the pump's record of a row or a link
 FEW_ITEMS = 4096  # whose records fit in its reserve many times over
@@ -120,6 +122,7 @@ _SIGNATURES = {
     "codec": (None, P, P),
     "free": (None, P),
     "has_memory": (c_int, c_int64),
+    "heed_cgroup": (None, c_int, c_int, c_int),
     "doorbell": (c_int, P),
     "events": (c_int, P, P, c_int),
     "advance": (c_double, P, c_double),
@@ -188,6 +191,13 @@ def load(path: Path) -> ctypes.CDLL:
 
 
 native = load(Path(__file__).with_name("native.so"))
+
+
+def heed_limits(groups: list[MemoryGroup]) -> None:
+    """From now on, refuse memory for which one of these would kill the process."""
+    for *files, may_swap in groups:
+        if not may_swap:
+            native.pump_heed_cgroup(*(os.open(str(file), os.O_RDONLY) for file in files))
 
 
 def require_memory(items: int) -> None:

@@ -222,6 +222,7 @@ API void pump_codec(Pump *pump, const Codec *codec); /* before its first connect
 API void pump_free(Pump *pump);
 /* Whether so much would leave the process headroom. Ask before large nets, programs and runs. */
 API int pump_has_memory(int64_t bytes);
+API void pump_heed_cgroup(int limit, int usage, int statistics); /* its files; before any worker runs */
 API int pump_doorbell(Pump *pump); /* readable while `pump_events` has something to do */
 API int pump_events(Pump *pump, Event *events, int most);
 API double pump_advance(Pump *pump, double now_s); /* returns when it next has work */
