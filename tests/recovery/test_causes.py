@@ -90,3 +90,25 @@ def test_a_death_before_a_first_message_is_no_silence_under_run(tmp_path):
     with star(tmp_path, 3, shaped=False) as scene:
         scene.launch(waits_under_run_for_rank_0_which_dies)
         assert scene.each("error", [1, 2]) == [["left", False]] * 2
+
+
+def waits_in_a_subgroup_for_a_rank_that_meets_a_death(rank):
+    def compute(group, _):
+        pair = group.subgroup([0, 1])
+        group.barrier()
+        rank.say("up")
+        [group.barrier, lambda: pair.recv(np.zeros(1), 0), signal.pause][rank.id]()
+
+    def note(error):
+        rank.say("error", error.hosts)
+        signal.pause()
+
+    timeweave.run(timeweave.State(), compute, print, on_failure=note if rank.id else None)
+
+
+def test_a_subgroups_message_names_the_host_whose_death_is_passed_on(tmp_path):
+    with star(tmp_path, 3) as scene:
+        scene.launch(waits_in_a_subgroup_for_a_rank_that_meets_a_death)
+        scene.each("up", range(3))
+        scene.fault("kill-host", host="h2")
+        assert scene.each("error", [1]) == [["h2"]]

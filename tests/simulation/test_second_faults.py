@@ -137,3 +137,15 @@ def test_a_port_that_all_but_stops_late_in_a_slow_first_step_fails_the_call_in_t
     job.at(0, slow_down, 1, 0.082)
     job.at(49, slow_down, 3)
     assert all(after_s < 49 + 30 for after_s, _ in job.errors(4000))
+
+
+@pytest.mark.parametrize("silent", [0, 2])
+def test_a_failure_that_comes_through_the_controllers_names_the_silent_host(silent):
+    job, causes = start(line(3, 1 << 20), "all-to-all", 64, steps=1 << 30), []
+    job.skew_s, client = 0.5, job.clients[1]
+    job.network.at(2, job.hosts[silent].pause)
+    job.network.run(10)
+    client.failed = lambda *fields: causes.append(fields[-1])
+    client.host.post(partial(client.group.give_up, "others are reforming"), client.host.node)
+    job.network.run(15)
+    assert [(cause.kind, cause.hosts) for cause in causes] == [("silent", (f"h{silent}",))]

@@ -706,7 +706,8 @@ class Group:
 
     def _close_subgroups(self, reason: str) -> None:
         """Without waiting for their calls."""
-        for channel in [each for group in self._subgroups for each in group._abandon(reason)]:
+        cause = self._pairs.cause if self._pairs.cause.kind != "other" else None
+        for channel in [it for group in self._subgroups for it in group._abandon(reason, cause)]:
             channel.abort(reason)
         for subgroup in self._subgroups:
             subgroup.close()

@@ -381,8 +381,7 @@ class Loop:
                 f"step {self.state.step} failed {self._failures} times in a row: {error}"
             ).with_fields(error) from error
         cause = Cause(cast(Kind, error.kind), error.ranks, error.hosts)
-        self.group._channel.begin_abort(f"aborted: {error}", cause=cause)
-        self.group.abort(str(error))
+        self.group._abort(str(error), cause)
         if self._on_failure:
             self._on_failure(error)
         return self._next_generation(error)

@@ -155,7 +155,7 @@ class Group:
     def give_up(self, reason: str) -> None:
         """As at a deadline of its own. The root, if this is it, ends the group itself."""
         if not (self.verdict or self.root):
-            self._run(self.member.end, Verdict(reason))
+            self._run(self.member.abandon, reason)
 
     def set_arrival_timeout(self, client: Client, timeout_s: float) -> None:
         if not self.verdict:

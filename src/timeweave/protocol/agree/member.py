@@ -172,6 +172,15 @@ class Member:
             cause = own if verdict.cause.kind == "other" else verdict.cause
             self._break(replace(verdict, reason=reason, cause=cause))
 
+    def abandon(self, reason: str) -> None:
+        """With no verdict. It names what holds up its call, but blames nobody to the reform."""
+        cause = Cause()
+        if self._context.now() > self._uplink.heard_s + WARN_S:
+            cause = replace(SILENT, hosts=(self._roster.hosts[0],))
+        elif trouble := self._root_trouble():
+            cause = replace(trouble.cause, hosts=trouble.cause.hosts or trouble.blamed)
+        self.end(Verdict(reason, cause=cause))
+
     def retire(self, reason: str) -> None:
         """Ask the root to end the group between steps."""
         self._retiring = reason
