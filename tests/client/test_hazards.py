@@ -60,6 +60,19 @@ def test_a_later_call_fails_whoever_has_looked_at_the_earlier_ones_error(agents,
         second.group.start.all_to_all(np.zeros(8, np.uint8), out)
 
 
+@pytest.mark.xfail(strict=True, raises=CollectiveError, reason="any shared buffer fails it")
+def test_a_later_call_that_only_overwrites_the_buffer_does_not_fail(agents):
+    first, second = agents
+    out, data = np.zeros(8, np.uint8), np.ones(8, np.uint8)
+    pending = first.group.start.all_to_all(out, data)
+    first.send(ipc.Failed("host b is dead"))
+    pending.join()
+    later = second.group.start.all_to_all(out, data)
+    second.commit(7)
+    later.wait()
+    assert out.tolist() == [7] * 8
+
+
 def test_closing_a_group_does_not_hide_its_failed_call(agents, monkeypatch):
     first, second = agents
     monkeypatch.setattr("timeweave.client.group._open_groups", {first.group, second.group})

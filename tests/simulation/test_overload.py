@@ -67,3 +67,12 @@ def test_a_cut_is_repaired_however_long_the_overload_lasts():
     before = len(job.steps)
     job.network.run(job.network.now + 18)
     assert len(job.steps) > before + 2 and not any(each.failure for each in job.clients)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they allow their root 3 s more")
+def test_members_that_are_late_themselves_keep_a_short_limit_on_silence():
+    job = stepping(0, 2)
+    starve(job, 8, but=0)
+    job.hosts[0].pause()
+    job.network.run(job.network.now + 1.15 * (2 + timing.STALL_S) + 3 * TURN_S)
+    assert all(each.failure for each in job.clients[1:])

@@ -5,11 +5,13 @@ import errno
 import pytest
 from msgspec.structs import replace
 
-from tests.simulation.job import Job
-from tests.simulation.network import Connection
+from tests.simulation.job import Controller, Job, Version, require
+from tests.simulation.network import Connection, Network
 from tests.simulation.network import Host as Machine
 from tests.simulation.test_promises import GBPS, finish, line, start
 from timeweave.model.topology import Host, Link, Switch, Topology
+from timeweave.model.workload import Workload
+from timeweave.plan.api import plan
 
 LEFT_S = 5
 
@@ -45,11 +47,14 @@ def test_once_it_has_returned_a_short_limit_holds_again():
     assert job.clients[0].failed_s > LEFT_S + 8 and job.clients[0].blamed == ("h2",)
 
 
-def on_two_rails() -> Job:
+def two_rails() -> Topology:
     names = "h0", "h1", "h2"
     links = tuple(Link(name, rail, GBPS, 100) for name in names for rail in "ab")
-    topology = Topology(tuple(map(Host, names)), links, (Switch("a"), Switch("b")))
-    return start(topology, "all-to-all", 20_000, steps=30)
+    return Topology(tuple(map(Host, names)), links, (Switch("a"), Switch("b")))
+
+
+def on_two_rails() -> Job:
+    return start(two_rails(), "all-to-all", 20_000, steps=30)
 
 
 @pytest.mark.parametrize("cable", range(4))
@@ -102,3 +107,16 @@ def test_a_paused_host_is_not_called_dead_for_a_port_that_rejects_connections(mo
 def test_nor_is_a_whole_machine_that_stands_still(monkeypatch):
     monkeypatch.setattr(Machine, "accepts", lambda *_: None)
     test_a_paused_host_is_not_called_dead_for_a_port_that_rejects_connections(monkeypatch)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the test of contact uses any link")
+def test_a_reform_finds_that_a_hosts_only_live_port_is_avoided():
+    topology = two_rails()
+    workload = Workload(topology, "all-to-all", (0, 1, 2), (1,) * 3, 768, avoid_links=(8, 9))
+    network = Network(topology, 1, Controller(Version(plan(workload)[0], "planned")))
+    network.factor[10:12] = 0, 0
+    require(all(finish(Job(network, 1, lambda _: 64))), "the step did not fail")
+    root, _, victim = network.hosts
+    contact = victim.node.test_contact((root.name, root.incarnation), [root.name, victim.name])
+    network.run(network.now + 10)
+    assert contact.reached is False

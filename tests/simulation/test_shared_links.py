@@ -65,3 +65,12 @@ def test_steps_that_share_only_a_trunk_have_its_time_between_them(queue_bytes):
         for it in versions
     ]
     assert not any(error for job in jobs for error in finish(job))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each has four times its own limit")
+def test_steps_that_share_a_slow_port_end_by_their_own_limit():
+    job = start(star(3), "all-to-all", 200_000, steps=0)  # planned for 1.6 s
+    slow_down(job, 1, 0.09)
+    jobs = [Job(job.network, 1, job._shape, name=f"job{n}") for n in range(4)]
+    job.network.run(20 * 1.6 + 30)
+    assert not any(each.running for each in jobs)
