@@ -28,7 +28,7 @@ S is `silence_s`. Several arguments use one fact: until a host is heard again, a
 | L13 | ead9c069 | A dead process is noticed at once only if it had made the group | Restored, but for one call | `test_a_death_before_a_first_message_or_subgroup_is_not_taken_for_a_silence`. Open: `test_a_receive_from_any_rank_hears_of_a_death_within_seconds` |
 | L14 | 63e7442c | In a small job, each group's sums may fill a relay's buffer | Partly restored, else open | Every job divides its buffers: `test_groups_that_are_solved_alone_divide_every_buffer_that_they_use`. Open until its replans end: `test_a_new_group_that_is_solved_alone_takes_only_what_the_others_have_left` |
 | L15 | dd1807d2 | Frames grow with a large call, and one of over a million small frames is refused | Open | An agent that laid out frames as it went would need neither: `test_a_large_call_has_no_frame_over_its_relays_buffer` |
-| L16 | dd1807d2 | A later call on the same buffer fails too. An agent that is refused memory fails the call that holds the most | Impossible; open with no test | A call that reads a failed call's output has no right input, so it can only fail or be wrong. A call whose memory is refused cannot run, and some call must give way. Open: under a cgroup's limit the kernel can kill the agent |
+| L16 | dd1807d2 | A later call on the same buffer fails too. An agent that is refused memory fails the call that holds the most | Impossible; open with no test | A call that reads a failed call's output has no right input, so it can only fail or be wrong. A call whose memory is refused cannot run, and some call must give way. Partly open: [a cgroup's limit](bugs/cgroup-kills-agent.md) |
 | L17 | f2150a4a | The guarantees hold except for the known issues | Open | Every test in the README's known issues. The sentence goes with the last of them |
 | L18 | ce49b340 | After a loss, a part of the old schedule runs unverified | Restored | Each host verifies its part: `test_survivors_never_run_a_part_that_fails_its_check` |
 | L19 | a9b4ba4b | With no controller, a submitted job's first short call of a kind is labelled after 1 s, and so is a call that has outgrown its schedule | Impossible | Both calls run, and are exact. Their own schedules are with the controllers, or unplanned. So they can wait, or run on another schedule, which must be labelled. Dropping the label would break the promise on fallbacks |
@@ -62,8 +62,8 @@ S is `silence_s`. Several arguments use one fact: until a host is heard again, a
 
 Another model, which wrote none of this, checked the arguments. It accepted L2 (for a late loss only), L19, L20, L23, L25, L27, L29, L34, L38, L39 and L41. These are therefore still open:
 
-- L6: the example needs 45 s, but the rule allows 900 s.
-- L12: the manual already allows that false alarm, so it excuses no longer wait.
-- L16: a later call that only overwrites the buffer need not fail.
-- L31: admitting ranks only under `run` is a choice.
+- L6: the example needs 45 s, but the rule allows 900 s. `test_steps_that_share_a_slow_port_end_by_their_own_limit`
+- L12: the manual already allows that false alarm, so it excuses no longer wait. `test_members_that_are_late_themselves_keep_a_short_limit_on_silence`
+- L16: a later call that only overwrites the buffer need not fail. `test_a_later_call_that_only_overwrites_the_buffer_does_not_fail`
+- L31: admitting ranks only under `run` is a choice. It has no test, since a program has no call with which to ask for an admission.
 - [The held heartbeat's last case](bugs/held-heartbeat.md): the frozen rank's agent lives, and could tell the relays.

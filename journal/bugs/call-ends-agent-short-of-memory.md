@@ -8,8 +8,8 @@ Found by a tester, a model that had written none of the code. Under `RLIMIT_DATA
 frames, as when its buffer is full, and the run that keeps most partial sums fails its group, whichever run asked. Large tables raise
 `MemoryError` first. An errand that meets one starts again.
 
-**Left.** The pump still aborts if it cannot get a few hundred bytes even after giving up a reserve of 8 MiB. A cgroup's limit fails no
-allocation: the kernel kills.
+**Left.** The pump still aborts if it cannot get a few hundred bytes even after giving up a reserve of 8 MiB. [A cgroup's limit](cgroup-kills-agent.md) fails no
+allocation.
 
 **Cost.** One `mmap` and `munmap` for each 4 MiB by which the buffers pass their peak, and for each step of over 4,096 rows.
 
