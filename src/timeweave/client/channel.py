@@ -486,7 +486,9 @@ class Channel:
             if deadline.note_beat(message):
                 self._give_up("gave no verdict in time")
             elif launch := self._failed_launch(OWN_VERDICT_S):
-                self.begin_abort(f"aborted: {launch.failure}", launch.unreachable)
+                self.begin_abort(
+                    f"aborted: {launch.failure}", launch.unreachable, cause=launch.cause
+                )
             else:
                 self._waits.look(self)
         elif message is None or type(message) is ipc.Failed:
