@@ -128,6 +128,13 @@ def test_the_timer_leaves_time_to_mark_large_outputs(cleaning_s, lasts_s):
     assert watch.beats_until_it_is_up(ipc.Beat(29)) == lasts_s
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the timer leaves at most 8 s")
+def test_a_call_whose_outputs_take_ten_seconds_to_mark_raises_in_time():
+    watch = Stopwatch()
+    watch.deadline.cleaning_s = 10
+    assert watch.beats_until_it_is_up(ipc.Beat(29)) + 10 <= 30
+
+
 def test_a_call_with_large_outputs_gives_up_on_a_frozen_agent_sooner(agent, monkeypatch):  # noqa: F811
     monkeypatch.setattr("timeweave.client.ledger.MARKED_BYTES_PER_S", 1)
     pending = agent.group.start.all_to_all(np.zeros(8, np.uint8), np.ones(8, np.uint8))

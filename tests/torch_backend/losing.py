@@ -162,6 +162,30 @@ def opposite_orders():
     print(caught.value)
 
 
+def opposite_messages():
+    """Before that, rank 0 and 1 only seem to wait for each other, behind a rank that is late."""
+    token = torch.zeros(1)
+    for maker in "queue", "future":
+        if RANK == 0:
+            work = dist.irecv(token, 2)
+            if maker == "queue":
+                dist.isend(token, 1)
+            else:
+                work.get_future().then(lambda _: dist.send(token, 1))
+            dist.recv(torch.zeros(1), 1)
+        elif RANK == 1:
+            dist.recv(token, 0)
+            dist.send(token, 0)
+        elif RANK == 2:
+            time.sleep(4)
+            dist.send(token, 0)
+        dist.barrier()
+    dist.distributed_c10d._set_pg_timeout(timedelta(seconds=30))
+    with pytest.raises(CollectiveError, match="wait for each other"):
+        dist.barrier() if RANK > 1 else (dist.send, dist.recv)[RANK](token, RANK + 1)
+    meet("done", range(4))
+
+
 if __name__ == "__main__":
     dist.init_process_group("timeweave")
     globals()[sys.argv[1]]()

@@ -41,3 +41,7 @@ def test_after_a_loss(bed, tmp_path, program):
 
 def test_blocking_calls_in_opposite_orders_fail_before_their_timeout(bed, tmp_path):
     assert "[0, 1, 2, 3] wait for each other" in output(bed, tmp_path, "opposite_orders")
+
+
+def test_so_do_messages_that_nothing_else_can_answer(bed, tmp_path):
+    output(bed, tmp_path, "opposite_messages")

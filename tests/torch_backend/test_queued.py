@@ -146,6 +146,15 @@ def test_a_failed_call_spares_what_a_healthy_one_has_yet_to_read(agent, group, o
     assert sent_by(other_agent) == [1] * 8
 
 
+def test_a_readers_input_outlasts_the_failure_of_both_calls(agent, group, other_agent, other):
+    reader = direct(other, filled(0), shared := filled(1))
+    for its_agent, work in (agent, direct(group, shared, filled(2))), (other_agent, reader):
+        its_agent.send(ipc.Failed("host b is dead"))
+        with pytest.raises(RuntimeError, match="host b is dead"):
+            work.wait()
+        assert shared.tolist() == [1] * 8
+
+
 def test_a_readers_end_marks_no_later_result(agent, group, other_agent, other):
     whole = filled(1).repeat(2)
     reader, failing = direct(other, filled(0), whole[:8]), direct(group, whole, filled(2).repeat(2))

@@ -49,6 +49,7 @@ from timeweave.client.hazards import EARLIER_FAILED, Use
 from timeweave.client.joining import GREETING_S
 from timeweave.client.pending import Notifier, Receipt
 from timeweave.client.route import ABORTED, Failure, Route, like
+from timeweave.client.stuck import last_called
 from timeweave.client.transfer import CHECK_S, Arrival, Transfer, Unreceived
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 from timeweave.model.cause import Cause, Kind
@@ -442,20 +443,36 @@ class Pairs:
 
     def note_blocked(self, transfer: Transfer, since_s: float) -> None:
         """The calling thread will do nothing else until that has ended."""
-        peer, family = transfer.peer, self.group._family
+        family, channels = self.group._family, self.awaited_by(transfer)
+        family.standstill.note({each: each.ledger.numbered for each in channels}, since_s)
+        if len(channels) == 1:
+            family.waits.tell(channels[0], transfer, threading.get_ident(), since_s)
+
+    def awaited_by(self, transfer: Transfer) -> list[Channel]:
+        """It cannot end before one of these has made a step. Empty if it waits for no route."""
+        peer = transfer.peer
         peers = set(range(len(self._members)) if peer is None else [peer]) - {self._rank}
         routes = [self._routes.get((each, transfer.incoming)) for each in peers]
-        if all(routes) and not transfer.arrival:
-            channels = [each.group._channel for each in routes if each and not each.failure]
-            family.standstill.note({each: each.ledger.numbered for each in channels}, since_s)
-            if len(channels) == 1:
-                family.waits.tell(channels[0], transfer, threading.get_ident(), since_s)
+        if transfer.arrival or not all(routes):
+            return []
+        return [each.group._channel for each in routes if each and not each.failure]
+
+    def last_calls(self) -> dict[str, int]:
+        """The last step called, by each route's name. Their family's stands for all the unmade."""
+        routes = self._routes.copy().items()
+        made = {self.route_name(*key): last_called(each.group._channel) for key, each in routes}
+        return made | {self._family: -1}
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether a route may be about to begin a step."""
+        return not self._closed and (not self._errands.empty() or self._lock.locked())
 
     @property
     def may_call(self) -> bool:
         """Whether a call may follow with no help from the program's threads."""
-        if not self._errands.empty() or self._lock.locked():
-            return not self._closed
+        if self.is_busy:
+            return True
         queues = (route.queue.copy() for route in self._routes.copy().values())
         return any(each.callbacks for each in itertools.chain(self._receives.copy(), *queues))
 

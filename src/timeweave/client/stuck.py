@@ -67,7 +67,7 @@ class Waits:
         if any(pairs.may_call for each in self.pairs.valuerefs() if (pairs := each())):
             return
         channels = (it for each in self._channels.valuerefs() if (it := each()) and not it.failure)
-        called = {_key(each): _last_called(each) for each in channels}
+        called = {_key(each): last_called(each) for each in channels}
         is_small = len(channel.seat.members) <= MOST_MEMBERS
         members = channel.seat.members if is_small and step == 0 else ()
         is_open = channel.ledger.open and pending.outcome is None
@@ -121,7 +121,7 @@ def _is_route(channel: Channel) -> bool:
     return bool(family_of(channel.seat.first.group))
 
 
-def _last_called(channel: Channel) -> int:
+def last_called(channel: Channel) -> int:
     """A busy route goes on to further steps by itself."""
     if not (calls := channel.ledger.open.copy()):
         return channel.ledger.committed

@@ -197,3 +197,20 @@ def test_but_one_that_can_still_end_is_spared(wait):
 
     with staged(3) as stage:
         assert stage.results(stage.launch(work, range(3), timeout_s=600)) == [True] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Python's exit passes it on")
+def test_a_rank_that_ends_abruptly_after_an_error_passes_on_the_lost_host():
+    def work(group):
+        pairs = neighbours(group)
+        try:
+            while all(each.barrier() for each in pairs):
+                stage.sleep(0.7)
+        finally:
+            stage.cluster.world.after(0.05, programs[group.rank].die)
+
+    with staged(SIZE) as stage:
+        programs = stage.launch(work, range(SIZE))
+        stage.kernel.run(3)
+        stage.kill(3, programs[3])
+        assert [error.hosts for error in stage.results(programs[:3], 30)] == [("h3",)] * 3

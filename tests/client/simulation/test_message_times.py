@@ -149,3 +149,16 @@ def test_a_rank_that_has_started_its_call_is_not_late_while_it_holds_pythons_loc
     with staged(3) as stage:
         programs = stage.launch(work, range(3), timeout_s=30)
         assert stage.results(programs) == [True] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cut is not yet known")
+def test_a_cut_just_before_the_arrival_timeout_makes_no_sender_late():
+    def work(group):
+        move(group)
+        if group.rank == 0:
+            stage.sleep(29)
+            stage.cluster.agents["h0"].cut_s = stage.kernel.now()
+        return error_of(move, group).kind
+
+    with staged(2) as stage:
+        assert stage.results(stage.launch(work, range(2), timeout_s=30)[1:]) == ["silent"]

@@ -163,3 +163,17 @@ def test_a_subgroup_that_was_used_and_dropped_makes_no_ring(late_s):
 def test_three_ranks_that_all_receive_from_any_fail_in_30_s():
     with staged(3) as stage:
         stage.results(stage.launch(lambda group: group.recv(np.zeros(1)), range(3)), 30)
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="a ring must be told of twice")
+def test_a_pause_does_not_put_off_the_error_of_opposite_orders():
+    def work(group):
+        [group.subgroup([0, 1], name) for name in "ab"][group.rank].barrier()
+
+    with staged(2) as stage:
+        programs = stage.launch(work, range(2))
+        stage.kernel.run(9.9)
+        for each in programs[1], stage.cluster.agents["h1"]:
+            each.freeze()
+            stage.cluster.world.after(14.5, each.thaw)
+        stage.results(programs, 20.5)

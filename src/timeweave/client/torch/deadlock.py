@@ -1,10 +1,11 @@
 """Finds ranks that are blocked in each other's groups, as after calls in opposite orders.
 
-A rank is *stuck* if it has long waited for a collective, and has no other thread that could make a
-call. It then puts in the store how many calls it has made in each group. A rank that is stuck in a
-group's nth call needs each member that has made fewer. A ring of such needs can never open, however
-old its entries are: each of its ranks had to return before the one behind it could.
-A member with no count may have destroyed the group, so nobody is taken to need it.
+A rank is *stuck* if it has long waited for a call, and has no other thread or future that could
+make one. It then puts in the store how many calls it has made in each group. A rank that is stuck
+in a group's nth call needs each member that has made fewer. A ring of such needs can never open,
+however old its entries are: each of its ranks had to return before the one behind it could. A
+member with no count may have destroyed the group, so nobody is taken to need it. A message's route
+counts as a group, and its steps as the calls.
 """
 
 from __future__ import annotations
@@ -19,9 +20,12 @@ from functools import cache
 import msgspec
 import torch.distributed as dist
 
-from timeweave.client.stuck import HARMLESS, OWN, STUCK_S, module_of
+from timeweave.client.stuck import HARMLESS, MOST_MEMBERS, OWN, STUCK_S, module_of
+from timeweave.client.torch.order import open_calls
 from timeweave.client.torch.runner import Runner
-from timeweave.client.torch.work import FUTURE_THREAD
+from timeweave.client.torch.work import FUTURE_THREAD, Work
+from timeweave.client.transfer import Transfer
+from timeweave.remote.rendezvous import family_of
 
 LOOK_S = 1.0
 
@@ -32,6 +36,9 @@ class Stuck(msgspec.Struct):
     members: list[int]  # global ranks
     counts: dict[str, int]
 
+    def count_in(self, group: str) -> float:
+        return self.counts.get(group, self.counts.get(family_of(group), math.inf))
+
 
 def ring_through(own: int, entry_of: Callable[[int], Stuck | None]) -> list[int]:
     """Empty if there is none."""
@@ -40,7 +47,7 @@ def ring_through(own: int, entry_of: Callable[[int], Stuck | None]) -> list[int]
         stuck = entry_of(path[-1])
         assert stuck
         for rank in stuck.members:
-            if (it := entry_of(rank)) and it.counts.get(stuck.group, math.inf) < stuck.number:
+            if (it := entry_of(rank)) and it.count_in(stuck.group) < stuck.number:
                 if rank == own:
                     return path
                 paths += [] if rank in seen else [[*path, rank]]
@@ -60,19 +67,31 @@ class Deadlocks:
         looked_s = None
         while self._kin:
             time.sleep(LOOK_S)
-            for runner in list(self._kin) if len(self._kin) > 1 else ():
-                number, since_s = runner.blocked or (0, looked_s)
+            for runner in filter(self._may_be_in_ring, list(self._kin)):
+                since_s = _blocked_s(runner)
                 if since_s and looked_s != since_s < time.monotonic() - STUCK_S and _is_alone():
                     looked_s = since_s
                     with contextlib.suppress(dist.DistError):
-                        self._look(runner, number, since_s)
+                        self._look(runner, since_s)
 
-    def _look(self, runner: Runner, number: int, since_s: float) -> None:
-        store, name = self._store, _name(runner)
-        counts = {_name(each): each.log.collectives for each in list(self._kin)}
-        if runner.blocked != (number, since_s):
+    def _may_be_in_ring(self, runner: Runner) -> bool:
+        return len(self._kin) > 1 or (runner.log.messages > 0 and runner.group.size <= MOST_MEMBERS)
+
+    def _counts(self) -> dict[str, int]:
+        """Routes are left out while a message has yet to reach its own."""
+        kin = list(self._kin)
+        counts = {_name(each): each.log.collectives for each in kin}
+        is_queued = any(work.doom and not work.parts for work in open_calls().values())
+        if not (is_queued or any(each.group._pairs.is_busy for each in kin)):
+            for each in kin:
+                counts |= each.group._pairs.last_calls()
+        return counts
+
+    def _look(self, runner: Runner, since_s: float) -> None:
+        entry = _entry(runner, self._counts())
+        if not entry or _blocked_s(runner) != since_s:
             return
-        entry = Stuck(name, number, runner.global_ranks, counts)
+        store, name = self._store, entry.group
         store.set(str(self._own), msgspec.json.encode(entry))
 
         @cache
@@ -85,7 +104,7 @@ class Deadlocks:
         for key in name, "any":
             store.add(key, 1)
         has_read = False
-        while runner.blocked == (number, since_s):
+        while _blocked_s(runner) == since_s:
             if not has_read and (has_read := store.add("any", 0) > store.add(name, 0)):
                 _break(runner, ring_through(self._own, entry_of))
             time.sleep(LOOK_S)
@@ -94,11 +113,29 @@ class Deadlocks:
             store.add(key, -1)
 
 
+def _blocked_s(runner: Runner) -> float | None:
+    return blocked[1] if (blocked := runner.blocked) else None
+
+
+def _entry(runner: Runner, counts: dict[str, int]) -> Stuck | None:
+    work: Work | None = blocked[0] if (blocked := runner.blocked) else None
+    if work and work.entry and not work.doom:
+        return Stuck(_name(runner), work.entry.sequence[0], runner.global_ranks, counts)
+    if work and work.parts and isinstance(transfer := work.parts[-1].pending, Transfer):
+        group = runner.group
+        match group._pairs.awaited_by(transfer):
+            case [route] if (calls := route.ledger.open.copy()) and not route.all_have_called:
+                peers = set(map(group.members.index, route.seat.members)) - {group.rank}
+                names = [runner._names[each] for each in peers]
+                return Stuck(route.seat.first.group, calls[0].first_step, names, counts)
+    return None
+
+
 def _break(runner: Runner, ring: list[int]) -> None:
     if ring:
         runner.group.abort(
-            f"the global ranks {sorted(ring)} wait for each other in different groups: their "
-            "blocking calls are in opposite orders"
+            f"the global ranks {sorted(ring)} wait for each other: their blocking calls are "
+            "in opposite orders"
         )
 
 
@@ -107,7 +144,9 @@ def _name(runner: Runner) -> str:
 
 
 def _is_alone() -> bool:
-    """Whether the program has only its main thread."""
+    """Whether the program has only its main thread, and no future that would start another."""
+    if any(work.has_future for work in open_calls().values()):
+        return False
     return all(it is threading.main_thread() or _is_harmless(it) for it in threading.enumerate())
 
 

@@ -55,7 +55,7 @@ class Runner:
         self.alarms = Alarms(self.kin, group)
         # The global rank of each of its launch's ids, for a loss that is passed on.
         self._launch = {it: global_ranks[n] for it, n in zip(group.members, ranks, strict=True)}
-        self.blocked: tuple[int, float] | None = None  # in which collective, and since when
+        self.blocked: tuple[Work, float] | None = None  # in which call, and since when
         self.log = Log(global_ranks)
         in_order = global_ranks == sorted(global_ranks)
         self._among = "" if in_order else f" among {terms.abridge(str(global_ranks))}"

@@ -47,7 +47,7 @@ class Work(dist.Work):  # type: ignore[misc]
     parts: Sequence[Part] = ()
     timeout: timedelta | None = None  # the call's own, in place of the process group's
     entry: Entry | None = None
-    has_ended = excused = is_polled = _holds_result = False
+    has_ended = excused = is_polled = has_future = _holds_result = False
     error: Exception | None = None
     # Only a message has this. It says why it can no longer succeed, which the group's failure
     # need not: one rank's exit leaves the others their messages.
@@ -273,8 +273,7 @@ class Work(dist.Work):  # type: ignore[misc]
         if timeout and not self.ends_within(timeout.total_seconds()):
             self.time_out(timeout)
         try:
-            if self.entry and not self.doom:
-                self.runner.blocked = self.entry.sequence[0], time.monotonic()
+            self.runner.blocked = self, time.monotonic()
             self.join()
         finally:
             self.runner.blocked = None
@@ -290,6 +289,7 @@ class Work(dist.Work):  # type: ignore[misc]
 
     @enters
     def _complete_later(self, complete: Callable[[], None]) -> None:
+        self.has_future = True
         self.when_done(lambda: _on_own_thread(complete))
         if self.doom:
             self.runner.order.messages.add(self._attend)
