@@ -15,7 +15,10 @@ They store nothing. The backend keeps its own search, since it alone knows of it
 So a process that waits at a group's first step also lists the members, and one that does not know the group has not called in it. A route with a step open is never needed, since it goes on by itself.
 On real processes both fail after 17 s. The cost: a rank of a launch with no subgroups now also makes those requests, and a ring of messages fails though a timeout of over 17 s would have opened it.
 
-**Open** for PyTorch's messages, which its own search does not count, under a `Job` while the backend has threads, and with no controller. Also for a receive that several ranks could answer,
+**Fix, for PyTorch's messages.** Its search counts routes too, unless a message is still queued. A rank with an open future is no longer taken for stuck, since a callback may make the call.
+`test_so_do_messages_that_nothing_else_can_answer` has both. To spare the store, a rank with one process group takes part only once it has made a message, and only among up to 256 ranks.
+
+**Open** for the rest of those, beside a pause (`test_a_pause_does_not_put_off_the_error_of_opposite_orders`), under a `Job` while the backend has threads, and with no controller. Also for a receive that several ranks could answer,
 which needs none of them alone (`test_three_ranks_that_all_receive_from_any_fail_in_30_s`), and for a new group of over 256 ranks, whose lists would grow with the square.
 
 **No fix is possible** if a process has another thread or a callback. Take two programs that are alike for 30 s, with a thread that sleeps. In one it then makes the missing call, as an asynchronous

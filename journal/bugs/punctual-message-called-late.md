@@ -8,6 +8,6 @@ A send that was only polled had the opposite fault, and never timed out.
 **Fix.** It starts again while bytes move. It ends a message only once the agent has been well for 2 s, or has proved that the other end had not called in time. A new route waits for a restart as long as its group.
 Polling a send starts its timeout. Polling a receive does not, since it may only be listening.
 
-**What is left.** A cut that begins in the timeout's last 3 s is not yet known, and can still hide a call.
+**What is left.** A cut that begins in the timeout's last 3 s is not yet known, and can still hide a call: `test_a_cut_just_before_the_arrival_timeout_makes_no_sender_late` is expected to fail.
 
 **Tests.** `tests/client/simulation/test_message_times.py`.

@@ -16,3 +16,7 @@ A tester's broadcast into the other half returned, and then turned into NaNs. Ma
 
 **A second try.** PyTorch can give the output's storage new memory, so that the reader keeps the old bytes and the tensor shows the mark. But a numpy array that shares the storage stays on the old memory:
 after the swap, a write to the tensor no longer reached it. That is a new wrong answer, with no error.
+
+**A third try** marked at once whatever the other call only reads, as could be done if that call had a copy. The bug's test passed, and `test_a_readers_input_outlasts_the_failure_of_both_calls` failed.
+One lost host usually fails both groups, and the program then repeats the reader from an input that is all NaNs. So no copy helps: the same bytes are promised both to be marked and to be kept.
+They are kept, as in an in-place call. They are whole, and never a part of a result.
