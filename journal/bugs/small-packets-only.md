@@ -12,3 +12,5 @@ only for two minutes, since TCP can work where the MTU is misstated. The root we
 **Left.** On links of a few KB a second those five do not fit in the time, so the verdict can blame the receiver for a sender's fault. The text names both.
 
 **Tests.** `tests/simulation/test_small_packets_only.py`. They show the test's answer and the blame, and no whole reform.
+
+With no third agent, the peer is blamed on any link. `test_a_host_that_cannot_send_large_packets_is_blamed_with_no_third_agent` shows that, and is expected to fail.

@@ -4,11 +4,12 @@ Each test tries several seeds, and ends at the first that fails.
 """
 
 from dataclasses import replace
+from functools import partial
 from itertools import count
 
 from benchmarks import clusters, switches
-from benchmarks.simulated import Scene, simulate
-from tests.simulated import test_long_links
+from benchmarks.simulated import Scene, ranks, simulate
+from tests.simulated import test_long_links, test_training_mix
 from tests.simulation.job import require
 from tests.simulation.test_crawling_ports import still_open
 from timeweave.model.faults import Fault
@@ -77,8 +78,26 @@ def test_agents_that_are_short_of_processor_time_get_no_healthy_link_rated_slow(
             require(not step.reported, f"rated slow: {step.reported}")
 
 
+def require_first_call(processor_factor):
+    job = clusters.whole_cluster(clusters.leaf_spine(4, 8, 2, ranks=1), "all-to-all", 2048)
+    scene = Scene(job, 1, slowdown=100, processor_factor=processor_factor)
+    for steps in runs(scene, may_fail=True):
+        require(not steps[0].error, steps[0].error)
+
+
 @still_open("a root that falls behind takes itself for cut off")
 def test_a_first_call_finishes_though_its_agents_are_short_of_processor_time():
-    job = clusters.whole_cluster(clusters.leaf_spine(4, 8, 2, ranks=1), "all-to-all", 2048)
-    for steps in runs(Scene(job, 1, slowdown=100, processor_factor=25), may_fail=True):
-        require(not steps[0].error, steps[0].error)
+    require_first_call(processor_factor=25)
+
+
+@still_open("the root answers every heartbeat, and falls behind")
+def test_a_short_limit_on_silence_spares_hosts_that_are_only_busy(monkeypatch):
+    """With the default limit, this call finishes."""
+    monkeypatch.setattr(ranks, "Membership", partial(ranks.Membership, silence_s=2))
+    require_first_call(processor_factor=20)
+
+
+@still_open("some steps are far slower than the rest")
+def test_skewed_experts_beside_sums_keep_to_the_target(tmp_path):
+    for steps in runs(test_training_mix.scene(tmp_path)):
+        require_within(WORST, steps[1:])

@@ -1,11 +1,13 @@
 """Stories that still go wrong. Each tries several courses, and ends at the first that fails."""
 
 from tests.simulation.healing import LongCall, crawl
+from tests.simulation.history import run_history
 from tests.simulation.job import require
 from tests.simulation.luck import with_any_luck
+from tests.simulation.network import Network
 from tests.simulation.test_contact import IgnoredPorts, unreached
 from tests.simulation.test_crawling_ports import still_open
-from tests.simulation.test_deadlines import drop_large_packets
+from tests.simulation.test_deadlines import drop_large_packets, slow_down
 from tests.simulation.test_promises import finish, star, start
 
 
@@ -40,3 +42,32 @@ def test_a_host_that_cannot_send_large_packets_is_blamed_on_a_link_of_5_kb_a_sec
     drop_large_packets(job, 3, outgoing=True)
     assert all(finish(job))
     require(job.clients[0].blamed == ("h3",), "its peer is blamed")
+
+
+@still_open("only a third agent could show which end is at fault")
+@with_any_luck
+def test_a_host_that_cannot_send_large_packets_is_blamed_with_no_third_agent():
+    job = start(star(2).slowed(10), "all-to-all", 15000)
+    drop_large_packets(job, 1, outgoing=True)
+    assert all(finish(job))
+    require(job.clients[0].blamed == ("h1",), "its peer is blamed")
+
+
+@still_open("a connection that starves for 24 s is taken for cut")
+@with_any_luck
+def test_a_step_behind_a_slow_port_with_a_short_queue_fails_neither_late_nor_inside_its_limit():
+    def errors(planned_s, host, factor):
+        job = LongCall(planned_s, seed=15, queue_kib=16)
+        job.at(0.8, slow_down, host, factor)
+        return job.errors()
+
+    require(all(at_s <= 30.8 for at_s, _ in errors(2, 0, 0.045)), "the error came late")
+    require(not errors(4, 3, 0.07), "it failed inside its limit")
+
+
+@still_open("on about one course in 24, no frame reaches some peer for 24 s")
+def test_damage_to_a_tenth_of_all_writes_beside_a_dead_relay_costs_only_time(monkeypatch):
+    """To be short, it begins with a course that is known to fail."""
+    for extra_bytes in range(6, 120):
+        monkeypatch.setattr(Network, "datagram_extra_bytes", extra_bytes)
+        run_history(1096, gateways=True)
