@@ -15,3 +15,5 @@ Refusing every checkpoint of an earlier run would need no look. It would also en
 **Open.** Files, and the private fields of an installed package's objects, are not seen.
 
 **Test.** `test_a_change_inside_an_object_is_not_skipped_by_an_earlier_runs_checkpoint` in `tests/client/simulation/test_between_runs.py`, and `tests/client/test_likeness.py`.
+
+`test_a_hidden_change_is_not_skipped_by_an_earlier_runs_checkpoint` shows both open cases, with 237 for 230, and is expected to fail.

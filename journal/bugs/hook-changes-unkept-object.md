@@ -11,3 +11,5 @@
 **Limits.** A change that C code makes, or that lies deeper than the object's attributes and their dicts, is not seen.
 
 **Test.** `test_a_hook_may_not_depend_on_its_change_to_what_is_not_put_back` in `tests/torch_backend/test_repeats.py`.
+
+`test_a_hooks_change_deep_inside_a_data_set_is_put_back` shows a change that lies too deep, and is expected to fail.

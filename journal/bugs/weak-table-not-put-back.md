@@ -9,3 +9,5 @@
 **Limits.** Others, such as `array.array` and `ContextVar`, are not.
 
 **Test.** `test_a_modules_weak_table_and_thread_local_are_put_back` in `tests/torch_backend/test_repeats.py`.
+
+`test_a_modules_array_or_context_variable_is_put_back` shows those limits, and is expected to fail.

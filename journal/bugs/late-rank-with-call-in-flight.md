@@ -1,0 +1,9 @@
+# A rank that meets a run's last exception 25 s late fails the next run
+
+A model listed it as it worked on earlier fixes, and another showed it on the simulated cluster. With a call in flight, the two punctual ranks raised `StateError`. The late one had not ended after 600 s, which was its arrival timeout.
+
+**Cause.** Probably the punctual ranks stop waiting for that call, so that the step fails on the late one. That was not traced.
+
+**Fix.** Open. None was tried.
+
+**Test.** `test_a_run_may_end_with_a_call_in_flight_that_a_rank_makes_25_s_late`, which is expected to fail.

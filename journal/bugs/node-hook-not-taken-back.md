@@ -1,0 +1,9 @@
+# A hook that a loop adds to a graph's node outlasts a return to an earlier step
+
+A model listed it as it worked on earlier fixes, and another showed it in one process. The repeated step ran it twice, and its gradient was doubled again.
+
+**Cause.** Such a hook is neither saved nor refused.
+
+**Fix.** Open. None was tried.
+
+**Test.** `test_a_hook_that_the_loop_adds_to_a_graphs_node_is_taken_back`, which is expected to fail.

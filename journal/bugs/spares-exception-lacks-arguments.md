@@ -1,0 +1,9 @@
+# A spare's exception lacks what its class takes as arguments
+
+A model listed it as it worked on earlier fixes, and another showed it on the simulated cluster. A handler that reads such a field raises on the spare that has taken a rank.
+
+**Cause.** A spare learns only the class of the exception that ended the run.
+
+**Fix.** Open. None was tried.
+
+**Test.** `test_a_spare_outlives_a_handler_that_reads_the_exceptions_argument`, which is expected to fail.

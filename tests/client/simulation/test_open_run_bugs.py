@@ -1,0 +1,126 @@
+"""Programs of several runs that still go wrong."""
+
+from contextlib import suppress
+from io import StringIO
+
+import numpy as np
+import pytest
+
+from tests.client.simulation.planting import nothing
+from tests.client.simulation.programs import staged
+from tests.client.simulation.test_between_runs import Job, Saving, changing
+from timeweave import JobEnded, State
+
+
+def still_open(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@still_open("neither is looked into")
+@pytest.mark.parametrize("where", ["a file", "a library's object"])
+def test_a_hidden_change_is_not_skipped_by_an_earlier_runs_checkpoint(where, tmp_path):
+    def program(job, state, run):
+        def apply(state, _):
+            if state.step == 3:
+                job.save(state)
+            state["own"] += int(path.read_text() if where == "a file" else text.getvalue()[-1])
+            job.step = state.step
+
+        path, text = tmp_path / str(id(state)), StringIO()
+        for amount, steps in ("7", 10), ("8", 30):
+            path.write_text(amount) if where == "a file" else text.write(amount)
+            run(state, job.compute, apply, steps)
+
+    with staged(2) as stage:
+        assert Saving(stage, program).outcome(12) in ({"refused"}, {230})
+
+
+@still_open("to a spare, that looks like the job's end")
+def test_a_spare_is_not_told_of_an_end_if_every_member_dies_between_two_runs():
+    with staged(4) as stage:
+        (job := Job(stage, changing(nothing))).reach(10)
+        job.kill(0, 1, 2)
+        assert not isinstance(job.ends()[0], JobEnded)
+
+
+class Converged(Exception):
+    def __init__(self, loss):
+        self.loss = loss
+
+
+@still_open("a spare learns only the exception's class")
+def test_a_spare_outlives_a_handler_that_reads_the_exceptions_argument():
+    def program(job, state, run):
+        def compute(group, state):
+            job.compute(group, state)
+            if state.step == 5:
+                raise Converged(0.5)
+
+        try:
+            run(state, compute, job.apply, 30)
+        except Converged as error:
+            readable.append(hasattr(error, "loss"))
+            stage.sleep(8)
+        run(state, job.compute, job.apply, 20)
+
+    with staged(4) as stage:
+        readable = []
+        (job := Job(stage, program)).reach(5)
+        stage.kernel.run(3)
+        job.kill(1)
+        job.ends()
+        assert all(readable)
+
+
+@still_open("the others stop waiting for that call")
+def test_a_run_may_end_with_a_call_in_flight_that_a_rank_makes_25_s_late():
+    def program(job, state, run):
+        def compute(group, state):
+            stage.sleep(25 * (state.step == 5 and group.rank == 2))
+            group.start.barrier()
+            if state.step == 5:
+                raise LookupError
+
+        with suppress(LookupError):
+            run(state, compute, job.apply)
+        run(state, job.compute, job.apply, 10)
+
+    with staged(3) as stage:
+        assert Job(stage, program, 3, spares=0, arrival_timeout_s=600).shards(90) == [10] * 3
+
+
+@still_open("it cannot tell whether its call repeats that run")
+def test_a_host_that_was_left_out_may_have_ended_its_run_with_another_exception():
+    def program(job, shown, run):
+        def compute(group, state):
+            job.compute(group, state)
+            if state.step == end:
+                raise KeyError if state.rank == 1 else IndexError
+
+        state = State({name: shown[name] for name in shown})
+        for end in 5, None:  # noqa: B007
+            with suppress(LookupError):
+                run(state, compute, job.apply, 100)
+            stage.sleep(8)
+
+    with staged(3) as stage:
+        (job := Job(stage, program, 3, spares=0)).reach(5)
+        job.pause(1, 40)
+        assert job.shards() == [100] * 3
+
+
+@still_open("a change to one waiting state outdates the copies of all")
+def test_a_loss_after_a_change_to_one_of_two_sharded_states_costs_only_time():
+    def program(job, state, run):
+        other = State({"rate": np.ones(1, int)}, {"own": np.zeros(1, int)})
+        run(state, job.compute, job.apply, 3)
+        run(other, job.compute, job.apply, 5)
+        other["own"] += 1000
+        run(State(), job.compute, nothing, 2)
+        run(other, job.compute, job.apply, 30)
+        run(state, job.compute, job.apply, 40)
+
+    with staged(4) as stage:
+        (job := Job(stage, program)).reach(15)
+        job.kill(1)
+        assert job.shards() == [40] * 3
