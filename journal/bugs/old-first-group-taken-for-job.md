@@ -19,8 +19,5 @@ and a stored schedule must stay usable.
 It also proposed to refuse every rollback to a version from 0.5.0. That would close the rest, but was not done, since no plain job could then be rolled back after an upgrade.
 The cost above had been hidden by a change of dates in `test_the_calls_of_a_plain_jobs_launches_are_not_taken_for_groups`. Its first case is back, and is expected to fail.
 
-**In the end, the proposal was taken.** A refusal is better than a part of a job, and the guesses are gone. Of the versions from 0.5.0, only what a job had at the upgrade is taken for whole.
-`test_nor_is_one_whose_other_groups_have_left_no_plan` passes, beside `test_the_version_that_a_plain_job_had_at_the_upgrade_is_known_to_be_whole`.
-
-**Its cost, which cannot be mended.** No plain job can be rolled back to a version that 0.5.0 replaced, since that test's records are also a plain job's. So a second case of
-`test_the_calls_of_a_plain_jobs_launches_are_not_taken_for_groups` is now expected to fail. The schedule is still stored, and can be published.
+**Tried, undone, and given up.** The proposal was built, and closed the rest. But it refused every plain job's rollback to a version that 0.5.0 replaced, which is plain use after an upgrade.
+The records in `test_nor_is_one_whose_other_groups_have_left_no_plan` are exactly a plain job's, so no rule can refuse one and serve the other. In that case 0.5.0 has already deleted the later groups' plans, and the upgrade loses nothing.

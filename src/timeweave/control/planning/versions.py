@@ -57,7 +57,7 @@ class Versions:
         if answer.partial:
             raise Refused(
                 f"an earlier release kept no list of the groups, if any, of {answer.version}: "
-                "submit that workload again, or publish that version's file if it had no groups",
+                "submit that workload again",
                 409,
             )
         for version in answer.versions:
