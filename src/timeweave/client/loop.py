@@ -137,7 +137,7 @@ def first_request(identity: Identity, request: Join, spares: int | None) -> Join
     """To enter a new group of the launch, given what `connect` would ask."""
     spares, stem = count_spares(spares, identity), request.group.rpartition(":")[0]
     group = f"{stem}:run{own_endings()[stem, request.ranks]}"
-    request = replace(request, group=group, admit=True, most_ranks=len(request.ranks))
+    request = replace(request, group=group, admit=True, launched_as=request.ranks)
     return replace(request, spares=spares, launch_size=identity.size - spares)
 
 

@@ -149,7 +149,7 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     stuck: Stuck | None = None
     # The rest is for `run`.
     custody: Custody | None = None
-    most_ranks: int = 0  # that its process can take
+    launched_as: tuple[int, ...] = ()  # its process's first `ranks`; it can take as many
     run: int = 0  # of its launch, that it is in or asks for
     may_stay: bool = False  # in the run before that, unless all members have left it
     asks_run: bool = False  # it only asks which run its launch is in
@@ -159,6 +159,11 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     def departs(self) -> bool:
         """It will not resume."""
         return self.resuming and self.withdrawn and bool(self.failure)
+
+    @property
+    def origins(self) -> tuple[int, ...]:
+        """The ids that its process shares with one started in its stead, whatever either holds."""
+        return self.launched_as or self.ranks
 
     @property
     def is_spare(self) -> bool:

@@ -124,7 +124,8 @@ class Attendance:
         formed_s = (self._formed_s.get(name, -inf) for name in (old.group, launch_name(old.group)))
         since_s = max(self._term_s, max(formed_s) + ATTACHING_S)
         may_be_unheard = time.monotonic() < since_s + pause_s
-        replaced = {rank for join in joins if join.generation < 0 for rank in join.ranks}
+        new = {origin for join in joins if join.generation < 0 for origin in join.origins}
+        replaced = {rank for rank in lost if record.origin_of(rank) in new}
         if is_between_runs:
             replaced |= self._deaths.ended_resting(old, record.resumed)
         for member in absent:
@@ -170,19 +171,25 @@ class Attendance:
         return Absent.SILENT if are_silent else Absent.UNEXPLAINED
 
     def away(self, record: Record, joins: Sequence[Join], exited: Collection[int]) -> list[Stray]:
-        """The members and strays that have not come, and are not known to have ended."""
+        """The members and strays that have not come, and are not known to have ended.
+
+        One has ended if another process on its host was launched as the same, whatever it held.
+        """
         agents = {join.host: join.incarnation for join in joins}  # as `decide` counts them
         heard = (j for j in joins if not j.resuming and j.incarnation == agents[j.host])
-        came = {(j.host, rank) for j in heard if record.is_in_run(j) for rank in j.ranks}
+        came = {(j.host, origin) for j in heard if record.is_in_run(j) for origin in j.origins}
         members, latest = record.membership.members, Number(record.membership.generation + 1, 0)
         exited = self._deaths.ended_resting(record.membership, record.resumed).union(exited)
-        came |= {(each.host, rank) for each in members for rank in each.ranks if rank in exited}
-        return [
-            Stray(Member(each.host, each.incarnation, ranks), newest)
-            for each, newest in [*record.strays, *((member, latest) for member in members)]
-            if (ranks := tuple(rank for rank in each.ranks if (each.host, rank) not in came))
-            and not self._deaths.took_its_ranks(each.incarnation)
-        ]
+        came |= {(m.host, record.origin_of(r)) for m in members for r in m.ranks if r in exited}
+        seated = (Stray(each, latest, tuple(map(record.origin_of, each.ranks))) for each in members)
+        away = []
+        for each, newest, origins in [*record.strays, *seated]:
+            pairs = zip(each.ranks, origins or each.ranks, strict=False)
+            absent = {rank: origin for rank, origin in pairs if (each.host, origin) not in came}
+            if absent and not self._deaths.took_its_ranks(each.incarnation):
+                member = Member(each.host, each.incarnation, tuple(absent))
+                away.append(Stray(member, newest, tuple(absent.values())))
+        return away
 
     def is_resting(self, record: Record | None) -> bool:
         """Whether some member lives on after a run, and so may begin another."""

@@ -23,6 +23,7 @@ from timeweave.remote.rendezvous import Join
 class Stray(NamedTuple):
     member: Member
     newest: Number  # that it can hold
+    origins: tuple[int, ...] = ()  # as in `Join`, in the order of its ranks; by default, those
 
 
 def newest(joins: Iterable[Join]) -> Number:
@@ -81,6 +82,8 @@ class Custodian:
             return ()
         tickets, latest = {join.ticket for join in kept}, newest(self._came)
         left = (j for j in self._came if j.ticket not in tickets and self.is_holder(j))
-        strays = [Stray(Member(j.host, j.incarnation, j.ranks), newest([j])) for j in left]
-        strays += (Stray(each.member, min(each.newest, latest)) for each in away)
+        strays = [
+            Stray(Member(j.host, j.incarnation, j.ranks), newest([j]), j.origins) for j in left
+        ]
+        strays += (each._replace(newest=min(each.newest, latest)) for each in away)
         return tuple(each for each in strays if each.newest >= self.floor)

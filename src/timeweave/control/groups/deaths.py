@@ -43,7 +43,7 @@ class Deaths:
         self._exits: TTLCache[str, dict[int, tuple[int, str]]]  # by launch: generation and host
         self._exits = _table()
         self._ended_s: LRUCache[int, float] = LRUCache(MAX_ENTRIES)  # of agents, in order or not
-        self._lines: dict[tuple[str, int], tuple[float, asyncio.Future]] = {}  # by launch and rank
+        self._lines: dict[tuple[str, int], tuple[float, asyncio.Future]] = {}  # by launch, origin
         self._hung_up: TTLCache[str, dict[tuple[int, ...], tuple[float, int, str]]]  # by launch
         self._hung_up = _table()  # and ranks: when, in which generation and on which host
         self._hung_up_s = -inf  # the latest of those, since most looks can then be spared
@@ -134,7 +134,7 @@ class Deaths:
         self.hear_of([join])
         if not join.ready and join.generation >= 0:
             self._note_survivor(join)
-        key = join.group, join.ranks[0]
+        key = join.group, join.origins[0]
         _, before = self._lines.pop(key, (0.0, None))
         if not (line and join.resuming and not join.ready):
             return

@@ -114,10 +114,14 @@ class Record(msgspec.Struct, frozen=True):
     is_opening: bool = False
     stops: dict[int, Stop] = {}  # by run
     written: frozenset[Write] = frozenset()  # as in `Custody`, by any process
+    origins: dict[int, int] = {}  # as in `Join`, by rank, where a member was launched as another
+
+    def origin_of(self, rank: int) -> int:
+        return self.origins.get(rank, rank)
 
     def spares(self, joins: Iterable[Join], drained: Collection[str]) -> Spares:
         """Those of these that wait for any place."""
-        latest = {(join.host, join.ranks): join for join in joins if join.spares}
+        latest = {(join.host, join.origins): join for join in joins if join.spares}
         idle = list(filter(self.may_admit, latest.values()))
         places = places_of(self.membership.members, self.vacant, self.launch_size) if idle else ()
         return Spares(places, idle, drained)
@@ -538,6 +542,7 @@ def _next(
         if first.spares and settled
         else ()
     )
+    origins = (zip(j.ranks, j.origins, strict=False) for j in arrivals if j.launch_size)
     return Record(
         membership,
         tickets,
@@ -565,6 +570,7 @@ def _next(
         current_since=record.current_since,
         vacant=tuple(place for place in places if not present.issuperset(place)),
         seated={j.ticket: j.ranks for j in arrivals if j.spares and j.ticket in moved},
+        origins={rank: origin for rank, origin in chain(*origins) if rank != origin},
     )
 
 

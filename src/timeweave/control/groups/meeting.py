@@ -58,7 +58,7 @@ class Meeting:
 
     arrivals: dict[str, Asking] = field(default_factory=dict)  # by ticket, oldest first
     signs: dict[str, Asking] = field(default_factory=dict)  # those that are not ready
-    # Each process's last request under `run`, by host and ranks. It outlasts that process.
+    # Each process's last request under `run`, by host and origins. It outlasts that process.
     last_words: dict[tuple[str, tuple[int, ...]], Join] = field(default_factory=dict)
     gave_up: set[int] = field(default_factory=set)  # ranks that have withdrawn
     record: Record | None = None
@@ -128,7 +128,7 @@ class Meeting:
         arrival = table[join.ticket] = arrival or Asking(join, now, now)
         arrival.join, arrival.last_s = join, now
         if join.custody and join.custody.starts:
-            self.last_words[join.host, join.ranks] = join
+            self.last_words[join.host, join.origins] = join
         if not (join.launch_size or self.record or self.first):
             if join.first_members:
                 self.first = first_record(join)
@@ -161,7 +161,7 @@ class Meeting:
     def _is_needed(self, join: Join) -> bool:
         """Whether it was left out with parts that the members may hold only once."""
         strays = self.record.strays if self.record and not self.has_stepped else ()
-        return any((it.host, it.ranks) == (join.host, join.ranks) for it, _ in strays)
+        return any((it.host, it.ranks) == (join.host, join.ranks) for it, _, _ in strays)
 
     def is_resuming_from(self, generation: int) -> bool:
         ticket = self.last_resuming.get(generation)

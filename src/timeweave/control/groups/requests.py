@@ -31,6 +31,8 @@ def read_join(body: bytes, owner: str) -> Join:
         raise InputError(f"ranks {list(join.ranks)} on {join.host} are not among 0 to {size - 1}")
     if len(set(join.ranks)) < len(join.ranks):
         raise InputError(f"a process on {join.host} holds a rank twice")
+    if len(join.origins) < len(join.ranks):
+        raise InputError(f"a process on {join.host} holds more ranks than it was launched with")
     names = join.job + join.group + join.host + join.ticket + join.launch
     if max(len(names), len(join.launch_id)) > MAX_NAME_LENGTH:
         raise InputError(f"a launch's names have over {MAX_NAME_LENGTH} characters")
@@ -53,7 +55,7 @@ def _numbers_in(join: Join) -> list[int]:
     numbers = [join.incarnation, join.generation, join.protocol, join.ends or 0]
     numbers += join.progress.committed, join.progress.held
     numbers += chain(*join.first_members, *join.messages, *join.doubts, join.unused or ())
-    numbers += join.run, join.most_ranks
+    numbers += join.run, *join.launched_as
     if join.custody:
         numbers += join.custody.first_step, *join.custody.starts, *(join.custody.stop or ())
         numbers += chain(*join.custody.written)

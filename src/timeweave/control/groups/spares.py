@@ -137,12 +137,12 @@ def _without(joins: Iterable[Join], ranks: set[int]) -> list[Join]:
 def _fill(ranks: list[int], idle: Sequence[Join]) -> list[Join]:
     """Empty unless they take all of these ranks. A process that has had some keeps them."""
     seated = []
-    for join in idle:
+    for join in sorted(idle, key=lambda join: join.generation < 0):
         if set(join.ranks).issubset(ranks) and fits(join, join.ranks):
             seated.append(join)
             ranks = [rank for rank in ranks if rank not in join.ranks]
     for join in [each for each in idle if each not in seated]:
-        taken = tuple(ranks[: max(len(join.ranks), join.most_ranks)])
+        taken = tuple(ranks[: len(join.origins)])
         if taken and (not join.keeps_ranks or join.generation < 0) and fits(join, taken):
             seated.append(replace(join, ranks=taken))
             ranks = ranks[len(taken) :]
