@@ -27,3 +27,5 @@ If only that cable heals, the rule stays until the other does.
 | Rails that no switch joins | The peer must cross its ports too, so a connection would need a second route for its answers |
 
 **Tests.** `test_two_half_ports_are_joined_for_as_long_as_nothing_else_works` passes. `test_steps_go_out_by_one_port_and_come_in_by_the_other` has separate rails and no rule, and is expected to fail.
+
+With `silence_s=1`, a root's half ports failed the step and a member's did not, in one real run each. That depends on timing, so it has no test.

@@ -25,7 +25,7 @@ def errors_of_a_pipeline(seed):
 
 @still_open("a route that could not resume has no cause")
 def test_a_messages_error_has_the_lost_host_though_an_agent_restarts_15_s_later():
-    for seed in range(20):
+    for seed in range(80):
         for error in errors_of_a_pipeline(seed):
             assert isinstance(error, CollectiveError)
             require("h3" in error.hosts, f"seed {seed}: {error}")
