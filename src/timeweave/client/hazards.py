@@ -43,6 +43,7 @@ class Uses:
         self.receives: Spans[Transfer] = Spans()
         self.remains: dict[Remains, None] = {}  # of closed groups
         self.withheld: set[weakref.ref[Withheld]] = set()
+        self.running_callbacks: set[object] = set()
 
 
 def _conflicts(earlier: Use | Remains, outs: list[np.ndarray], datas: list[np.ndarray]) -> bool:
@@ -67,6 +68,7 @@ class Hazards:
 
     def __init__(self, uses: Uses) -> None:
         self._uses, self.calls = uses, uses.calls
+        self.running_callbacks = uses.running_callbacks
         # A program that connects again after a failure repeats what failed, as after a reform.
         self._bygone: weakref.WeakSet[Use | Remains] = weakref.WeakSet(uses.remains.copy())
         self._bygone.update(each for each in uses.calls.copy() if each.pending.outcome)

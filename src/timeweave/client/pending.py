@@ -92,6 +92,11 @@ class Notifier:
     def _family(self) -> Family:
         raise NotImplementedError
 
+    @property
+    def _running(self) -> set[object]:
+        """The process's callbacks that have begun, and have yet to return."""
+        raise NotImplementedError
+
     def add_done_callback(self, callback: Callable[[Self], object]) -> None:
         """Run `callback` on the group's own thread when the call ends, or here if it has ended.
 
@@ -119,6 +124,7 @@ class Notifier:
             except IndexError:
                 return
             try:
+                self._running.add(callback)
                 _call_back(callback, self)
             except BaseException as error:
                 if not on_own_thread and not isinstance(error, Exception):
@@ -126,6 +132,7 @@ class Notifier:
                 log.exception("a call's callback failed")
             finally:
                 self._owed.pop(callback, None)
+                self._running.discard(callback)
 
     def _error(self) -> CollectiveError:
         """The program gets a copy, or the group would keep its traceback and all arrays there."""
@@ -177,6 +184,10 @@ class Pending(Notifier):
     @property
     def _family(self) -> Family:
         return self._channel._family
+
+    @property
+    def _running(self) -> set[object]:
+        return self._channel.hazards.running_callbacks
 
     @property
     def step(self) -> float:

@@ -66,6 +66,8 @@ class Waits:
         self._due_s = now_s + STUCK_EVERY_S
         if any(pairs.may_call for each in self.pairs.valuerefs() if (pairs := each())):
             return
+        if channel.hazards.running_callbacks:
+            return
         channels = (it for each in self._channels.valuerefs() if (it := each()) and not it.failure)
         called = {_key(each): last_called(each) for each in channels}
         is_small = len(channel.seat.members) <= MOST_MEMBERS

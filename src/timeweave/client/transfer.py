@@ -79,6 +79,10 @@ class Transfer(Notifier):
         return self._pairs.group._family
 
     @property
+    def _running(self) -> set[object]:
+        return self._pairs.hazards.running_callbacks
+
+    @property
     def delivered(self) -> bool:
         return isinstance(self.outcome, OutcomeUnknown)
 

@@ -145,6 +145,29 @@ def test_a_message_that_may_yet_be_sent_is_waited_for(maker, length):
         assert stage.results(stage.launch(work, range(3), timeout_s=600)) == [True] * 3
 
 
+@pytest.mark.parametrize("call", ["receive", "collective"])
+def test_a_callback_that_is_still_running_may_yet_send(call):
+    def work(group):
+        def serve(_):
+            stage.sleep(25)
+            group.isend(np.zeros(1), 0)
+
+        other = group.subgroup([0, 1])
+        if group.rank == 0:
+            stage.sleep(1)
+            group.send(np.zeros(1), 1) if call == "receive" else other.barrier()
+            group.recv(np.zeros(1), 1)
+        else:
+            request = group.irecv(np.zeros(1), 0) if call == "receive" else other.start.barrier()
+            request.add_done_callback(serve)
+        group.barrier()
+        with pytest.raises(CollectiveError, match="opposite orders"):
+            group.recv(np.zeros(1), 1 - group.rank)
+
+    with staged(2) as stage:
+        assert stage.results(stage.launch(work, range(2), timeout_s=600), 60) == [None] * 2
+
+
 @pytest.mark.parametrize("late_s", [9, 12, 16, 21])
 def test_a_subgroup_that_was_used_and_dropped_makes_no_ring(late_s):
     def work(group):

@@ -20,6 +20,7 @@ from functools import cache
 import msgspec
 import torch.distributed as dist
 
+from timeweave.client.hazards import own_calls
 from timeweave.client.stuck import HARMLESS, MOST_MEMBERS, OWN, STUCK_S, module_of
 from timeweave.client.torch.order import open_calls
 from timeweave.client.torch.runner import Runner
@@ -144,8 +145,8 @@ def _name(runner: Runner) -> str:
 
 
 def _is_alone() -> bool:
-    """Whether the program has only its main thread, and no future that would start another."""
-    if any(work.has_future for work in open_calls().values()):
+    """Whether the program has only its main thread, no running callback and no open future."""
+    if own_calls().running_callbacks or any(work.has_future for work in open_calls().values()):
         return False
     return all(it is threading.main_thread() or _is_harmless(it) for it in threading.enumerate())
 
