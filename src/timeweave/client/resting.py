@@ -8,6 +8,8 @@ import sys
 import threading
 import time
 from contextlib import closing, suppress
+from multiprocessing import parent_process
+from multiprocessing.util import Finalize
 
 from msgspec.structs import replace
 
@@ -32,12 +34,15 @@ class Rest:
         self._has_ended, self._pid = has_ended, os.getpid()
         self._identity, self._place = identity, replace(place, custody=None)
         self._agent: AgentSocket | None = None
+        self._finalizer: Finalize | None = None
         with suppress(TimeweaveError, OSError, EOFError):
             self._agent = AgentSocket(identity.state, identity.host, GREETING_S)
             sign = replace(self._place, group=place.group + RESTING, ready=False)
             self._agent.greet("", GREETING_S, sign)
         if self._agent:
             atexit.register(self._exit)
+            if parent_process():  # a forked child may end without running those handlers
+                self._finalizer = Finalize(None, self._exit, exitpriority=-1)
             with suppress(RuntimeError):  # Python is shutting down
                 given = (self._agent,)
                 threading.Thread(
@@ -45,10 +50,15 @@ class Rest:
                 ).start()
 
     def end(self) -> None:
-        atexit.unregister(self._exit)
+        self._unregister()
         agent, self._agent = self._agent, None
         if agent:
             agent.hang_up()
+
+    def _unregister(self) -> None:
+        atexit.unregister(self._exit)
+        if self._finalizer:
+            self._finalizer.cancel()
 
     def _watch(self, agent: AgentSocket) -> None:
         """If the agent crashes, a reform would otherwise take this process for dead too."""
@@ -62,7 +72,10 @@ class Rest:
 
     def _exit(self) -> None:
         """Only this shows that the program had no further run."""
-        has_failed = hasattr(sys, "last_value") or os.getpid() != self._pid
+        self._unregister()
+        error = sys.exception()
+        is_raising = bool(error.code) if isinstance(error, SystemExit) else error is not None
+        has_failed = is_raising or hasattr(sys, "last_value") or os.getpid() != self._pid
         if self._has_ended and not has_failed:
             notice = replace(self._place, ends=self._place.generation, departure=Departure.FINISHED)
             self._tell(notice, EXIT_S if self._agent else LONE_EXIT_S)

@@ -306,6 +306,7 @@ def _stand_ins(kernel: Kernel) -> dict[str, object]:
             register=lambda handler: OWNER.get().at_exit.update({handler: getcurrent()}),
             unregister=lambda handler: OWNER.get().at_exit.pop(handler, None),
         ),
+        "parent_process": lambda: None,
         "threading": SimpleNamespace(
             Thread=Thread,
             Lock=Lock,

@@ -5,11 +5,14 @@ from io import StringIO
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.client.simulation.planting import nothing
 from tests.client.simulation.programs import staged
+from tests.client.simulation.sharded import sharded, strike
 from tests.client.simulation.test_between_runs import Job, Saving, changing
 from timeweave import JobEnded, State
+from timeweave.client import loop
 
 
 def still_open(reason):
@@ -124,3 +127,60 @@ def test_a_loss_after_a_change_to_one_of_two_sharded_states_costs_only_time():
         (job := Job(stage, program)).reach(15)
         job.kill(1)
         assert job.shards() == [40] * 3
+
+
+@pytest.mark.parametrize(
+    ("clears", "count"),
+    [
+        (False, 10),
+        pytest.param(True, 10, marks=still_open("the steps may read that list")),
+        pytest.param(False, 100_000, marks=still_open("what is too large counts as changed")),
+    ],
+)
+def test_an_earlier_runs_checkpoint_counts_if_its_steps_would_be_the_same(clears, count):
+    def program(job, state, run):
+        def apply(state, _):
+            if state.step == 3:
+                job.save(state)
+            state["own"] += samples[0][1]
+            losses.append(state.step)
+            job.step = state.step
+
+        losses = []
+        for steps in 10, 30:
+            run(state, job.compute, apply, steps)
+            if clears:
+                losses.clear()
+
+    samples = [(index, 7) for index in range(count)]
+    with staged(2) as stage:
+        assert Saving(stage, program).outcome(12) == {210}
+
+
+@still_open("the program may yet save that state, which a spare would not get")
+def test_a_drain_moves_a_job_that_has_kept_the_state_of_its_warm_up():
+    def program(job, state, run):
+        def compute(group, state):
+            hosts.append(group.hosts)
+            job.compute(group, state)
+
+        warm = State({"rate": state["rate"]})
+        run(warm, job.compute, nothing, 2)
+        run(state, compute, job.apply, 30)
+
+    with staged(4) as stage:
+        hosts = []
+        (job := Job(stage, program)).reach(3)
+        stage.cluster.drained.add("h0")
+        assert job.shards() == [30] * 3
+        assert "h0" not in hosts[-1]
+
+
+@still_open("its spare cannot join under other ranks first")
+def test_a_drain_moves_a_job_of_one_host_whose_processes_keep_their_ranks(monkeypatch):
+    """As those of a PyTorch `Job` do."""
+    real = loop.first_request
+    monkeypatch.setattr(loop, "first_request", lambda *it: replace(real(*it), keeps_ranks=True))
+    with sharded(hosts=1) as job:
+        strike(job, "drain", "h0")
+        assert job.run(30, lambda: job.present == ("h1",))
