@@ -12,6 +12,7 @@ from __future__ import annotations
 
 import contextlib
 import math
+import socket
 import threading
 import time
 from collections.abc import Callable
@@ -90,7 +91,7 @@ class Deadlocks:
 
     def _look(self, runner: Runner, since_s: float) -> None:
         entry = _entry(runner, self._counts())
-        if not entry or _blocked_s(runner) != since_s:
+        if not entry or _blocked_s(runner) != since_s or _has_ended(self._store):
             return
         store, name = self._store, entry.group
         store.set(str(self._own), msgspec.json.encode(entry))
@@ -112,6 +113,18 @@ class Deadlocks:
         store.set(str(self._own), b"")  # a later group may get the same name
         for key in "any", name:
             store.add(key, -1)
+
+
+def _has_ended(store: dist.Store) -> bool:
+    """As with rank 0's process. PyTorch prints a backtrace for each request that fails."""
+    while isinstance(store, dist.PrefixStore):
+        store = store.underlying_store
+    if isinstance(store, dist.TCPStore):
+        try:
+            socket.create_connection((store.host, store.port), LOOK_S).close()
+        except OSError as error:
+            return isinstance(error, ConnectionRefusedError)
+    return False
 
 
 def _blocked_s(runner: Runner) -> float | None:
