@@ -107,7 +107,7 @@ class Gain:
         return out * self.factor + len(self.seen)
 
 
-def in_the_object_of_a_later_hook(model):
+def with_the_object_of_a_later_hook(model):
     def step(number):
         gains[0].factor = number
         if number == 1:
@@ -406,6 +406,20 @@ def test_a_hooks_flag_is_cleared_when_the_hook_is_taken_away():
             assert model(1) == 30
 
 
+@pytest.mark.xfail(strict=True, reason="flags are looked for only one call away")
+def test_a_flag_that_is_two_calls_from_its_hook_is_cleared():
+    def equip():
+        attach(model, double)
+
+    images, is_equipped = save(saver := saver_of(model := nn.Identity())), False
+    for _ in range(2):
+        load(saver, images)
+        if not is_equipped:
+            is_equipped = True
+            equip()
+        assert model(1) == 2
+
+
 def attach(model, hook):
     model.register_forward_hook(hook)
 
@@ -454,3 +468,10 @@ def test_a_spare_binds_a_later_hook_to_the_right_twin():
 
     images, expected = run(None)
     assert run(images)[1] == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load gives the hook a copy")
+def test_a_later_hook_stays_bound_to_its_plain_object():
+    test_survivors_and_spares_agree_with_the_plain_loop_on_what_is_kept(
+        with_the_object_of_a_later_hook
+    )

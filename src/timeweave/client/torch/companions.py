@@ -7,46 +7,29 @@ from __future__ import annotations
 
 import dis
 from collections import defaultdict
-from collections.abc import Hashable, Iterator
+from collections.abc import Hashable
 from itertools import pairwise
 from types import CodeType, FunctionType
 from typing import Any, NamedTuple
 from uuid import uuid4
 
-from timeweave.client.torch.adders import place_of
 from timeweave.client.torch.fields import is_programs
-
-VARIABLES = "FAST", "DEREF", "NAME", "GLOBAL"  # the ways to store one
 
 
 class Companions:
     def __init__(self) -> None:
         self._runs = defaultdict[object, set[tuple[CodeType, int]]](set)  # that assign each name
         self._counts: set[object] = set()  # the names whose new values come from their old ones
-        self._stores = defaultdict[CodeType, dict[tuple[str, str], set[int]]](dict)  # by variable
-        self._tests = defaultdict[CodeType, set[object]](set)  # the names in its conditions
-        self.loose: set[object] = set()  # names that hold back no number
         self._seen: set[CodeType] = set()
 
     def note(self, code: CodeType, start: int = 0) -> None:
         if code in self._seen or code.co_name == "__init__":
             return
         self._seen.add(code)
-        run, read, is_each_time = start, set[str](), False
-        steps = [it for it in dis.get_instructions(code) if it.offset >= start]
-        lines = {place_of(it)[0] for it in steps if "_IF_" in it.opname}
-        self._tests[code] |= {
-            it.argval for it in steps if type(it.argval) is str and place_of(it)[0] in lines
-        }
-        for last, step in pairwise(steps):
+        run, read = start, set[str]()
+        for last, step in pairwise(it for it in dis.get_instructions(code) if it.offset >= start):
             if step.is_jump_target or "JUMP" in last.opname:
-                run, read, is_each_time = step.offset, set(), step.opname == "FOR_ITER"
-            way = step.opname.split("_")[:2]
-            is_count = last.opname == "BINARY_OP" and last.argrepr.endswith("=")
-            if way[0] == "STORE" and way[1] in VARIABLES and not (is_count or is_each_time):
-                names = step.argval if type(step.argval) is tuple else (step.argval,)
-                for each in names[: step.opname.count("STORE")]:
-                    self._stores[code].setdefault((each, way[1]), set()).add(run)
+                run, read = step.offset, set()
             is_item = (last.opname, step.opname) == ("LOAD_CONST", "STORE_SUBSCR")
             if type(name := (last if is_item else step).argval) is not str or "FAST" in step.opname:
                 continue
@@ -62,25 +45,10 @@ class Companions:
                 if type(it) is FunctionType:
                     self.note(it.__code__)
 
-    def partners(self, code: CodeType, name: str) -> Iterator[tuple[str, str]]:
-        """The variables that it assigns just when it does that one, with their ways."""
-        stores = self._stores[code]
-        for runs in (runs for (each, _), runs in stores.items() if each == name):
-            for other, way in (key for key, its in stores.items() if its == runs):
-                if other != name:
-                    yield other, way
-
-    def is_tested(self, name: str, *codes: CodeType) -> bool:
-        return any(name in self._tests[code] for code in codes)
-
-    def pair(self, code: CodeType, name: str, way: str) -> None:
-        self._runs[name] |= {(code, run) for run in self._stores[code][name, way]}
-
     def goes_with(self, name: object, other: object) -> bool:
         """Whether the other is assigned wherever this one is."""
         runs = self._runs.get(name)
-        is_free = name in self._counts or other in self.loose
-        return bool(runs and not is_free and runs <= self._runs.get(other, set()))
+        return bool(runs and name not in self._counts and runs <= self._runs.get(other, set()))
 
     def goes_just_with(self, name: object, other: object) -> bool:
         """Whether the other, which may be a count, is also assigned nowhere else."""

@@ -17,10 +17,11 @@ from __future__ import annotations
 import importlib
 import io
 import pickle
+import threading
 from collections import defaultdict, deque
 from collections.abc import Hashable, Iterable, Iterator, Mapping
 from operator import is_
-from types import CellType, FrameType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary, ref
 
@@ -120,7 +121,7 @@ class Contents:
         self.addresses: dict[int, str] = {}  # the paths of the given tensors, by `data_ptr()`
         # Nobody calls the `state_dict` of an optimizer's or a scheduler's helper.
         owners = tuple(f"{path}." for path, it in roots.items() if isinstance(it, TRAINED))
-        for path, it in *roots.items(), *given_cells(), ("the originals", self.originals):
+        for path, it in *roots.items(), *given_cells():
             if not (isinstance(it, (*TRAINED, *GENERATORS, Tensor)) or path.startswith(owners)):
                 self.paths[id(it)], self._objects[path] = path, it
         self.add(roots.items())
@@ -157,6 +158,8 @@ class Contents:
                 self._given[path] = _Given(it, access, held)
             if isinstance(it, Tensor):
                 self._add_tensor(path, it)
+            if isinstance(it, threading.local):  # where a program keeps its files and connections
+                self.reached.add(id(it))
             self._fsdps |= training.tables_of_fsdp(it)
             waiting += ((f"{path}.fsdp[{n}]", of) for n, of in enumerate(training.fsdp_parts(it)))
             waiting += (members := list(_members(path, it, access, held)))
@@ -305,7 +308,7 @@ class Contents:
         def place(path: str, key: Any) -> tuple[int, Any]:
             if type(it := self._given[path].it) is not Variable:
                 return id(it), key
-            return 0 if type(it.home) in (CellType, FrameType, dict) else id(it.home), it.name
+            return 0 if type(it.home) is CellType else id(it.home), it.name
 
         left = defaultdict(list)
         for at in ((path, key) for path, it in changes.items() for key in it.left):
@@ -428,7 +431,7 @@ class _Pickler(pickle.Pickler):
     def __init__(self, text: io.BytesIO, contents: Contents) -> None:
         super().__init__(text, protocol=5)
         self._closures, self._handles = contents.closures, set[int]()
-        self._addresses, self._originals = contents.addresses, contents.originals
+        self._addresses = contents.addresses
         self._built = contents.built
         self._paths, self.tensors, self.made = contents.paths, list[Tensor](), set[int]()
 
@@ -463,7 +466,7 @@ class _Pickler(pickle.Pickler):
             return ref, (set() if (target := value()) is None else target,)
         if isinstance(value, FunctionType) and "<" in value.__qualname__:
             return self._closures.reduce(value)
-        return NotImplemented if id(value) in self._built else self._originals.reduce(value)
+        return NotImplemented
 
     def _reduce_tensor(self, tensor: Tensor) -> Any:
         if layout.is_hollow(tensor):

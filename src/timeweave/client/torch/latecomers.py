@@ -21,7 +21,6 @@ from timeweave.client.torch.contents import Contents
 from timeweave.client.torch.fields import are_programs, is_programs
 from timeweave.client.torch.handles import name_of
 from timeweave.client.torch.reach import Reach
-from timeweave.client.torch.snapshot import Snapshot
 from timeweave.client.torch.variables import Variable
 
 
@@ -38,7 +37,6 @@ class Latecomers:
     def __init__(self, reach: Reach, contents: Contents) -> None:
         self._roots: list[Root] = []
         self._reach, self._contents, self._originals = reach, contents, contents.originals
-        self._before: dict[str, Snapshot] = {}  # of the hooks' objects from before the loop
         self._met: set[CodeType | Root] = set()
 
     def note(self, hook: Any) -> None:
@@ -49,27 +47,16 @@ class Latecomers:
                     home = it.__globals__["__name__"]
                     self._follow(Root(home, code.co_qualname, marshal.dumps(code), None))
             elif is_programs((kind := type(it)).__module__) and kind.__module__ in sys.modules:
-                name = self._originals.name_of(it) or ""
-                instance = name if name in self._originals.first else None
+                instance = self._originals.name_of(it)
                 self._follow(Root(kind.__module__, kind.__qualname__, None, instance))
-                self._keep(name)
 
-    def get(self) -> tuple[list[Root], list[str]]:
-        return self._roots, list(self._before)
+    def get(self) -> list[Root]:
+        return self._roots
 
-    def load(self, roots: list[Root], objects: list[str]) -> None:
+    def load(self, roots: list[Root]) -> None:
         """Before the contents."""
         for root in roots:
             self._follow(root)
-        for name in self._before.keys() - objects:
-            self._before.pop(name).put_back()
-        for name in objects:
-            self._keep(name)
-
-    def _keep(self, name: str) -> None:
-        it = self._originals.first.get(name)
-        if it is not None and name not in self._before and id(it) not in self._contents.paths:
-            self._before[name] = self._contents.snapshot(it)
 
     def _follow(self, root: Root) -> None:
         if root in self._met:
@@ -87,11 +74,7 @@ class Latecomers:
 
 
 def hooks_elsewhere() -> Iterator[tuple[str, Any]]:
-    """PyTorch's tables of global hooks, and each hook of the program's, even on a graph's node."""
-    for home in "torch.nn.modules.module", "torch.optim.optimizer":
-        for name, it in vars(sys.modules[home]).items():
-            if name.startswith("_global_") and isinstance(it, dict):
-                yield f"{home}.{name}", it
+    """Each hook of the program's, even on a graph's node or on all modules."""
     hooks = {
         key: hook
         for table in all_instances(OrderedDict)

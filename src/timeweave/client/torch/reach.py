@@ -26,7 +26,6 @@ from torch.utils.data import DataLoader, Dataset, Sampler
 from timeweave.client.torch import layout
 from timeweave.client.torch.adders import Adder
 from timeweave.client.torch.bulk import Bulk
-from timeweave.client.torch.census import all_instances
 from timeweave.client.torch.closures import nested, running_cell
 from timeweave.client.torch.contents import Contents, is_trainer
 from timeweave.client.torch.fields import (
@@ -87,7 +86,6 @@ class Reach:
         self._search()
         self._waiting += hooks
         self._search()
-        self._partners(0)
 
     def add_late(
         self, path: str, it: Any, code: CodeType | None, names: dict[str, Any], owner: Any
@@ -106,7 +104,6 @@ class Reach:
             self._contents.companions.note_methods(type(owner))
             self._owners[path] = owner
         self._search()
-        self._partners(before[0])
         return is_new or before != (len(self._seen), len(self._names))
 
     def _search(self) -> None:
@@ -134,51 +131,6 @@ class Reach:
             is_paired = any(companions.goes_just_with(note, name) for note in notes)
             if is_paired and not isinstance(owner, type | ModuleType):
                 self._variable(path, owner, name, is_followed=False)
-
-    def _partners(self, start: int) -> None:
-        """Likewise for the plain variables seen since then. A spare must find the same."""
-        notes = {
-            (id(it.home), it.name)
-            for it in list(self._seen.values())[start:]
-            if type(it) is Variable and type(it.home) in (CellType, dict)
-            if self._first.was_atom(it)
-            or (not self._is_late and type(it.read().get("value", ())) in ATOMS)
-        }
-        if not notes:
-            return
-        names, companions = {name for _, name in notes}, self._contents.companions
-        functions = (it for it in all_instances(FunctionType) if are_programs(it.__globals__))
-        for it in sorted(functions, key=lambda it: it.__code__.co_qualname):
-            code, outer = it.__code__, it.__globals__
-            cells = dict(zip(code.co_freevars, it.__closure__ or (), strict=True))
-            for name in sorted(names & {*cells, *code.co_names}):
-                if (id(cells.get(name, outer)), name) in notes and code not in self._running:
-                    companions.note(code)
-                    for other, way in companions.partners(code, name):
-                        if other in cells or way == "GLOBAL":
-                            self._pair(code, name, Variable(cells.get(other, outer), other), way)
-        was_set = self._first.was_set if self._is_late else Variable.read
-        for frame in self._frames:
-            code = frame.f_code
-            shared = {name for name in code.co_names if (id(frame.f_globals), name) in notes}
-            for name in sorted(shared | names & {*code.co_cellvars, *code.co_freevars}):
-                for other, way in companions.partners(code, name):
-                    partner = Variable(
-                        frame if way in ("FAST", "DEREF") else frame.f_globals, other
-                    )
-                    if companions.is_tested(name, code) or was_set(partner):
-                        self._pair(code, name, partner, way)
-
-    def _pair(self, code: CodeType, name: str, partner: Variable, way: str) -> None:
-        """A spare makes a partner that it lacks only if the number's old value tells it to."""
-        companions, home = self._contents.companions, partner.home
-        is_named = any(
-            type(it) is Variable and it.name == partner.name for it in self._seen.values()
-        )
-        if not (is_named or companions.is_tested(name, code, *self._running)):
-            companions.loose.add(partner.name)
-        companions.pair(code, partner.name, way)
-        self._variable(code.co_qualname, home, partner.name, is_followed=False)
 
     def _later_hooks(self, adder: Adder) -> None:
         """The variables of one that the loop may add are needed as they are now."""

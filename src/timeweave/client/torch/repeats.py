@@ -8,8 +8,10 @@ from __future__ import annotations
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any, NamedTuple
 
+import torch
 from torch import Tensor, nn
 
 from timeweave.client.torch.contents import Contents
@@ -33,6 +35,20 @@ class Repeats:
         self._number, self._first = 0, self._parts()  # of the step, as it began
         # What earlier tries gained, by their step and whether they had left `with step:` by then.
         self._gains = defaultdict[tuple[int, bool], Counter[_Part]](Counter)
+
+    @contextmanager
+    def watching(self) -> Iterator[None]:
+        """Counts the layers and parameters that a try adds, since it may remove them again."""
+
+        def count(owner: nn.Module, name: str, part: Any) -> None:
+            if not torch.compiler.is_dynamo_compiling():
+                self._added[name] += part is not None
+
+        with (
+            nn.modules.module.register_module_module_registration_hook(count),
+            nn.modules.module.register_module_parameter_registration_hook(count),
+        ):
+            yield
 
     def begin_step(self, number: int, is_restored: bool) -> None:
         self._number = number

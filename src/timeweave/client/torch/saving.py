@@ -127,6 +127,7 @@ class Saver:
         with (
             self.strangers.watching(),
             self._unkept.watching(),
+            self.repeats.watching(),
             handles.watching(),
             graphs.guarded(True),
         ):
@@ -188,7 +189,7 @@ class Saver:
 
     def _set_all(self, values: Any, kind: type = object) -> None:
         splits, withheld, contents, own, late = values
-        self._late.load(*late)
+        self._late.load(late)
         self._bulk.check()
         splits = self._loaded | splits
         self._loaded.clear()

@@ -39,6 +39,7 @@ class Unkept:
         self._objects: dict[int, tuple[str, Any]] = {}  # by id, with their paths
         self._codes: dict[CodeType, list[range]] = {}  # with the calls whose results they drop
         self._asked: set[str] = set()  # the names from which those take a value
+        self._returned: set[str] = set()  # those whose answer, often None, a lambda hands on
         self._methods: set[tuple[type, str]] = set()
         self._wrappers: ExitStack | None = None  # while it is watching
 
@@ -51,13 +52,16 @@ class Unkept:
         calls = [(it, then) for it, then in pairs if it.opname.startswith(("CALL", "BINARY"))]
         called = {place_of(it) for it, _ in calls}
         told = {place_of(it) for it, then in calls if then.opname == "POP_TOP"}
+        last = (it for it, then in calls if then.opname == "RETURN_VALUE")
+        ends = {place_of(it) for it in last if it.opname.startswith("CALL")}
         self._codes[code] = [
             range(it.offset, then.offset) for it, then in calls if then.opname == "POP_TOP"
         ]
         for it, then in pairs:
             is_used = place_of(it) in called or then.opname == "LOAD_ATTR"
             if is_used and type(it.argval) is str and place_of(it) not in told:
-                self._asked.add(it.argval)
+                is_returned = code.co_name == "<lambda>" and place_of(it) in ends
+                (self._returned if is_returned else self._asked).add(it.argval)
 
     def choose(self, names: Iterable[str]) -> None:
         """`names` has those of all methods that the hooks call."""
@@ -77,9 +81,11 @@ class Unkept:
                 self._wrap(kind, name)
             yield
 
-    def _matters(self, path: str, it: Any, method: str) -> bool:
+    def _matters(self, path: str, it: Any, method: str, has_answered: bool = True) -> bool:
         holders = re.findall(r"\.(\w+)", path)[-1:]
-        return isinstance(it, Queue) or method == "__next__" or self._asked.issuperset(holders)
+        is_read = self._asked.issuperset(holders)
+        is_read |= has_answered and self._returned.issuperset(holders)
+        return isinstance(it, Queue) or method == "__next__" or is_read
 
     def _wrap(self, kind: type, name: str) -> None:
         @wraps(plain := vars(kind)[name])
@@ -97,6 +103,8 @@ class Unkept:
                 now = dict(_marks(it))
                 if all(now.get(key, mark) == mark for key, mark in before.items()):
                     return result  # it may have filled a cache
+                if not self._matters(path, it, name, result is not None):
+                    return result
             raise InputError(
                 f"{caller.co_qualname} changes {path} by {kind.__name__}.{name}, and a failure "
                 "would not undo that: keep it on a module, or name it in `replicated` or `sharded`"

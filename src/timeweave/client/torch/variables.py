@@ -9,7 +9,7 @@ from types import CellType, FrameType
 from typing import Any, NamedTuple
 from weakref import ref
 
-from timeweave.client.torch.fields import ATOMS, Fields
+from timeweave.client.torch.fields import Fields
 
 
 class Variable(NamedTuple):
@@ -54,13 +54,6 @@ class FirstValues:
             for home in homes
             for name, value in list((home if isinstance(home, dict) else vars(home)).items())
         }
-
-    def was_set(self, it: Variable) -> bool:
-        return (id(it.home), it.name) in self._values
-
-    def was_atom(self, it: Variable) -> bool:
-        first = self._values.get((id(it.home), it.name))
-        return isinstance(first, list) and type(first[0]) in ATOMS
 
     def is_kept(self, it: Variable) -> bool:
         first, now = self._values.get((id(it.home), it.name)), it.read()
