@@ -11,7 +11,6 @@ from weakref import WeakValueDictionary
 
 from timeweave.client.torch.census import all_instances
 from timeweave.client.torch.fields import ATOMS, ATTRIBUTES, TRAINED, access_to, are_programs
-from timeweave.client.torch.leftovers import is_passing
 from timeweave.client.torch.training import MOST_SEARCHED
 
 
