@@ -14,4 +14,4 @@
 
 **Cost.** Such a program ends at that failure, even if its hook only logs. Each step walks the model's layers once more.
 
-**Test.** `test_a_step_that_does_not_add_a_part_again_is_refused` in `tests/torch_backend/test_repeats.py`. It replaces two expected failures, which asked for the flag to be cleared.
+**Test.** `test_a_step_that_does_not_add_a_part_again_is_refused` in `tests/torch_backend/test_repeats.py`. Two expected failures still ask for the flag to be cleared.

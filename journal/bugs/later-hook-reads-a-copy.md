@@ -4,10 +4,10 @@
 
 **Cause.** The object was not given, so it was pickled with the hook.
 
-**Fix.** It is [filled again in place](layer-parted-from-alias.md). A spare finds its own by its class, or else by its first values. Of a trainer, only the attributes that the hook names count.
+**Open.** Filling the object again in place [was tried and undone](load-fills-programs-object-with-copies.md). It is fixed only for a trainer, of which the attributes that the hook names count. A spare finds its own by its class, or else by its first values.
 
 **Limits.** A spare still gets a copy of one of two objects that began alike.
 
 **Cost.** Three more searches of all objects as the loop begins.
 
-**Test.** The cases `in_the_object_of_a_later_hook` and `in_the_trainer_of_a_later_hook` in `tests/torch_backend/test_unnamed.py`.
+**Test.** `test_a_later_hook_stays_bound_to_its_plain_object`, which is expected to fail, and the case `in_the_trainer_of_a_later_hook` in `tests/torch_backend/test_unnamed.py`.

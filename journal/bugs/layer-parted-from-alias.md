@@ -4,8 +4,6 @@
 
 **Cause.** A load replaces it with a copy.
 
-**Fix.** An image gives each layer and each plain object of the program's a name. A process that still has that object fills it again in place (`client/torch/originals.py`).
-
-**Limits.** A list, a dict or a tensor that the loop made still comes back as a copy. A spare never has the other name.
+**Open.** Filling the object again in place [was tried and undone](load-fills-programs-object-with-copies.md).
 
 **Test.** `test_a_layer_that_the_loop_made_for_a_hook_keeps_its_other_name` in `tests/torch_backend/test_reached_edges.py`.

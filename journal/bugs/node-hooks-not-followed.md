@@ -4,7 +4,7 @@
 
 **Cause.** Hooks were found only through the modules and tensors that held them.
 
-**Fix.** Every table of hooks in the process is searched for the program's own. PyTorch's tables of global hooks are put back too.
+**Fix.** Every table of hooks in the process is searched for the program's own. Putting back PyTorch's tables of global hooks [was undone](spare-keeps-global-hook.md).
 
 **Limits.** An installed package's hook on a node is not followed, and a hook that the loop adds to a lasting node is not taken away.
 

@@ -6,6 +6,6 @@ A tester, which is a model, found it. A trainer had a method as a logging hook. 
 
 **Fix.** Of a trainer that a hook leads to, only the attributes that the hook names count. If it names one of a pair that the code assigns only together, both are loaded, or neither is.
 
-**Limits.** The pair must be assigned in a method, a hook or the loop itself. A pair of plain variables follows the same rule, also in a function that the loop calls: see `test_the_loops_own_variables_stay_in_step_though_a_hook_names_one` and `test_a_phase_that_a_hook_prints_stays_with_its_data`. A branch between the two assignments hides the pair.
+**Limits.** The pair must be assigned in a method, a hook or the loop itself. The same rule for plain variables [was undone](loops-variables-wrongly-paired.md): see the expected failures `test_the_loops_own_variables_stay_in_step_though_a_hook_names_one` and `test_a_phase_that_a_hook_prints_stays_with_its_data`. A branch between the two assignments hides the pair.
 
 **Test.** The case `Phases` of `test_survivors_and_spares_agree_with_the_plain_trainer`, in `tests/torch_backend/test_reached.py`.
