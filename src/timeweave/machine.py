@@ -57,9 +57,10 @@ def memory_groups(root: Path = Path("/")) -> list[MemoryGroup]:
         for group in (Path(path), *Path(path).parents):
             folder = root / "sys/fs/cgroup" / kind / group
             limit, usage, swap = (folder / f"memory.{name}" for name in _MEMORY_FILES[kind])
-            if read(limit):
+            files = limit, usage, folder / "memory.stat"
+            if all(map(read, files)):  # a sandbox may offer only some
                 may_swap = has_swap and read(swap) != "0"
-                groups.append(MemoryGroup(limit, usage, folder / "memory.stat", may_swap))
+                groups.append(MemoryGroup(*files, may_swap))
     return groups
 
 

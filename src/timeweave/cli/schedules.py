@@ -89,8 +89,8 @@ def rollback(service: Service, target: str, version: str | None, name: str) -> N
             raise Refused(f"the job {target!r} has no earlier version")
     request, path = admin.Rollback(version or target, name), f"/v1/schedules/rollback{query}"
     now = service.call("POST", path, request, into=admin.JobInfo)
-    had = {it.version for it in jobs[name].plans} if query and jobs[name].pin else None
-    if had == {it.version for it in now.plans}:
+    had = jobs[name].plans if query and jobs[name].pin else []
+    if {(it.version, it.copies) for it in had} == {(it.version, it.copies) for it in now.plans}:
         click.echo(f"{name} is rolled back already: name a version to go further", err=True)
     service.show_job(now)
 

@@ -58,7 +58,7 @@ class Choices(Desk):
         whole = self._whole(name, version, as_previous)
         olds = self._versions.plans_of(whole) if whole else [old]
         present = self._catalog.jobs.get(name, Job()).answer
-        if (whole or present).layout == present.layout and self._has_carried(name, olds):
+        if present.has_layout_of(whole or present) and self._has_carried(name, olds):
             earlier = whole if as_previous else None
             return change.once(subject_of(name), lambda: self._keep_pins(name, earlier))
         async with AsyncExitStack() as files:

@@ -65,10 +65,11 @@ class Answer(msgspec.Struct, frozen=True, dict=True):
     def version(self) -> str:
         return self.versions[self.lead] if self.plans else ""
 
-    @property
-    def layout(self) -> tuple[object, ...]:
-        """What a submit can change with no change of any schedule."""
-        return self.shape, self.extent, self.copies
+    def has_layout_of(self, other: Answer) -> bool:
+        """In what a submit can change with no change of any schedule, as far as that is known."""
+        if any(it.shape and not it.copies for it in (self, other)):  # release 0.5 did not store it
+            return bool(self.shape) == bool(other.shape)
+        return (self.shape, self.extent, self.copies) == (other.shape, other.extent, other.copies)
 
 
 class Job(msgspec.Struct, frozen=True):
