@@ -117,3 +117,10 @@ def test_so_it_does_in_a_cgroup_that_would_kill_it(case, tmp_path):
 )
 def test_a_cgroup_is_full_only_if_the_kernel_can_make_no_room(group, has_room, tmp_path):
     in_a_process(f"assert enter_cgroup('{tmp_path}', 8 << 20, {group}) is {has_room}")
+
+
+def test_a_cgroup_that_shows_only_its_limit_is_passed_over(tmp_path):
+    for name, text in ("proc/self/cgroup", "0::/\n"), ("sys/fs/cgroup/memory.max", "1024"):
+        (tmp_path / name).parent.mkdir(parents=True)
+        (tmp_path / name).write_text(text)
+    assert memory_groups(tmp_path) == []
