@@ -37,7 +37,9 @@ def told_by(main):
     return subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout.splitlines()
 
 
-@pytest.mark.xfail(strict=True, reason="a handler of atexit is not given the exit status")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a handler of atexit is not given the exit status"
+)
 def test_a_program_that_exits_with_1_after_a_run_does_not_say_that_it_has_finished():
     assert not told_by("train('fails')")
 

@@ -12,6 +12,7 @@ import numpy as np
 import timeweave
 from tests.client.simulation import story
 from tests.client.simulation.programs import Script, keywords, staged
+from tests.client.simulation.refusals import raise_if_refused
 from tests.simulation.job import require
 
 RANKS, RUN_STEPS = 3, 3
@@ -67,6 +68,8 @@ def run_story(seed: int, faults: tuple[str, ...] = FAULTS, amount: int = 1000) -
         due = reached[-1] + 2 * RUN_STEPS
         has_gone_on = stage.kernel.run(120, lambda: reached[-1] >= due)
         ends = [each.result for each in scripts.values() if each.ended]
+        if len(ends) >= RANKS:
+            raise_if_refused(ends)
         require(has_gone_on and not ends, f"the job hangs, or a process has given up: {ends}")
 
     with staged(size, seed) as stage:

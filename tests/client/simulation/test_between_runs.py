@@ -10,11 +10,13 @@ import timeweave
 from tests.client.simulation import epochs
 from tests.client.simulation.planting import nothing
 from tests.client.simulation.programs import Script, keywords, staged
-from timeweave import State, StateError
+from tests.client.simulation.refusals import OUTDATED, raise_if_refused
+from timeweave import CollectiveError, State, StateError
 from timeweave.client.shards import Shards
 
-OUTDATED = "may have changed since the last run()"
-UNPROVEN = pytest.mark.xfail(strict=True, reason="nothing shows that the spare's change is right")
+UNPROVEN = pytest.mark.xfail(
+    strict=True, raises=StateError, reason="nothing shows that the spare's change is right"
+)
 
 
 class Job:
@@ -73,8 +75,9 @@ class Job:
     def ends(self, within_s=600):
         return self.stage.results(list(self.scripts.values()), within_s)
 
-    def shards(self, within_s=600):
-        ends = [it for it in self.ends(within_s) if not isinstance(it, timeweave.JobEnded)]
+    def shards(self, within_s=600, refusal=OUTDATED):
+        raise_if_refused(ends := self.ends(within_s), refusal)
+        ends = [it for it in ends if not isinstance(it, timeweave.JobEnded)]
         assert all(isinstance(end, tuple) for end in ends), ends
         return [value for _, value in sorted(ends)]
 
@@ -215,8 +218,13 @@ def test_none_of_them_is_told_that_it_has_finished_if_they_return_in_turn(die_to
 
 @UNPROVEN
 def test_a_random_story_of_short_runs_makes_every_change_once():
+    refusals = []
     for seed in range(4):
-        epochs.run_story(seed)
+        try:
+            epochs.run_story(seed)
+        except StateError as error:
+            refusals.append(error)
+    raise_if_refused(refusals)
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -248,8 +256,9 @@ def test_the_process_that_takes_a_rank_there_makes_its_changes_once(fault):
         elif fault == "the spare too":
             stage.kernel.run(12)
             job.kill(4)
-        assert stage.kernel.run(40, lambda: job.step > 10)
+        is_prompt = stage.kernel.run(40, lambda: job.step > 10)
         assert job.shards() == [50, 5050, 50, 50]
+        assert is_prompt
 
 
 @UNPROVEN
@@ -397,7 +406,11 @@ def test_a_run_may_end_with_a_call_in_flight_that_a_slower_rank_has_yet_to_make(
         assert Job(stage, program, 3, spares=0).shards() == [10] * 3
 
 
-@pytest.mark.xfail(strict=True, reason="the step must be made again, and one rank has left its run")
+@pytest.mark.xfail(
+    strict=True,
+    raises=(StateError, CollectiveError),
+    reason="the step must be made again, and one rank has left its run",
+)
 def test_a_host_may_die_while_only_some_ranks_have_met_the_exception_that_ends_a_run():
     def program(job, state, run):
         def compute(group, state):
@@ -416,6 +429,8 @@ def test_a_host_may_die_while_only_some_ranks_have_met_the_exception_that_ends_a
     with staged(4) as stage:
         (job := Job(stage, program, rejoin_timeout_s=30)).reach(5)
         job.kill(1)
+        if all(isinstance(end, StateError | CollectiveError) for end in job.ends()):
+            raise job.ends()[0]
         assert job.shards() == [10] * 3
 
 

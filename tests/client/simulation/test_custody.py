@@ -200,7 +200,9 @@ def test_a_shard_that_changes_its_shape_is_refused():
         assert isinstance(end, StateError) and "state['w'] has changed" in str(end)
 
 
-@pytest.mark.xfail(strict=True, reason="the step's result was lost with its only holder")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the step's result was lost with its only holder"
+)
 def test_no_step_of_a_sharded_job_is_applied_twice():
     assert lose_a_host_before_its_copy_has_arrived() == 0
 

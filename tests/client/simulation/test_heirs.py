@@ -90,7 +90,9 @@ def test_a_replica_corrects_the_spare():
         assert job.shards() == [14, 24, 14, 24]
 
 
-@pytest.mark.xfail(strict=True, reason="those who live see a program that changes nothing")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="those who live see a program that changes nothing"
+)
 @pytest.mark.parametrize("depends_on", ["a variable", "another state"])
 def test_a_change_that_only_the_lost_rank_knew_of_is_not_dropped(depends_on):
     def program(job, state, run):

@@ -89,7 +89,9 @@ def test_a_change_that_no_spare_can_make_again_ends_the_job(do_all_look):
         assert all(OUTDATED in str(end) for end in killed_in_an_evaluation(stage, change).ends())
 
 
-@pytest.mark.xfail(strict=True, reason="a look at the rank may have led to a change")
+@pytest.mark.xfail(
+    strict=True, raises=StateError, reason="a look at the rank may have led to a change"
+)
 def test_a_look_at_the_rank_before_an_evaluation_does_not_end_it():
     with staged(4) as stage:
         assert killed_in_an_evaluation(stage, lambda state, _: state.rank).shards() == [30] * 3
@@ -148,7 +150,9 @@ def test_a_drain_does_not_wait_for_every_other_state(other):
         assert job.shards() == [30] * 3 and "h0" not in hosts[-1]
 
 
-@pytest.mark.xfail(strict=True, reason="only the running state is handed over")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the running state is handed over"
+)
 def test_a_drain_in_the_last_training_leaves_rank_0_with_the_scores():
     def program(job, scores, run):
         run(state := State(), job.compute, nothing, 2)
@@ -184,7 +188,9 @@ def test_a_spare_does_not_make_a_change_again_with_another_value(what):
             assert f"the shards of rank 1, which the program {OUTDATED}" in str(end)
 
 
-@pytest.mark.xfail(strict=True, reason="its program may have gone wrong in its shard too")
+@pytest.mark.xfail(
+    strict=True, raises=StateError, reason="its program may have gone wrong in its shard too"
+)
 def test_a_spare_whose_rate_alone_is_wrong_takes_that_of_the_rest():
     with staged(4) as stage:
         assert killed_after_a_change_by_a_variable(stage, "rate").shards() == [120] * 3
@@ -211,7 +217,7 @@ def interrupt_admissions(ranks, monkeypatch, cause):
     monkeypatch.setattr(Joiner, "_ask", interrupted)
     with staged(3) as stage:
         signals, kinds = list(ranks), []
-        assert Job(stage, program, 3, spares=0).shards() == [6] * 3
+        assert Job(stage, program, 3, spares=0).shards(refusal="lack the shards") == [6] * 3
         assert not signals and "silent" not in kinds
 
 
@@ -220,7 +226,7 @@ def test_ranks_that_are_interrupted_as_a_reform_admits_them_go_on_in_it(ranks, m
     interrupt_admissions(ranks, monkeypatch, lambda group: group.abort())
 
 
-@pytest.mark.xfail(strict=True, reason="it forgets the ticket that is admitted")
+@pytest.mark.xfail(strict=True, raises=StateError, reason="it forgets the ticket that is admitted")
 def test_so_do_those_that_are_interrupted_as_a_further_run_admits_them(monkeypatch):
     interrupt_admissions((0, 1, 2), monkeypatch, lambda _: [][0])
 
@@ -296,7 +302,7 @@ def test_a_rank_that_raises_with_a_call_open_does_not_hang_a_peer_that_awaits_it
         assert stage.kernel.run(30, lambda: len(applied) == 2)
 
 
-@pytest.mark.xfail(strict=True, reason="nothing shows that the spare's change is right")
+@pytest.mark.xfail(strict=True, raises=StateError, reason="nothing shows that its change is right")
 def test_a_spare_may_rightly_make_another_change_than_the_rest():
     def program(job, state, run):
         run(state, job.compute, job.apply, 10)
@@ -308,4 +314,4 @@ def test_a_spare_may_rightly_make_another_change_than_the_rest():
     with staged(4) as stage:
         (job := Job(stage, program)).reach(10)
         job.kill(1)
-        assert not any(isinstance(end, StateError) for end in job.ends())
+        assert job.shards() == [120, 27, 120]

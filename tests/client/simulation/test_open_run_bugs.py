@@ -9,14 +9,15 @@ from msgspec.structs import replace
 
 from tests.client.simulation.planting import nothing
 from tests.client.simulation.programs import staged
+from tests.client.simulation.refusals import raise_if_refused
 from tests.client.simulation.sharded import sharded, strike
 from tests.client.simulation.test_between_runs import Job, Saving, changing
-from timeweave import JobEnded, State
+from timeweave import CollectiveError, JobEnded, State, StateError
 from timeweave.client import loop
 
 
-def still_open(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+def still_open(reason, raises=AssertionError):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
 
 
 @still_open("neither is looked into")
@@ -51,7 +52,7 @@ class Converged(Exception):
         self.loss = loss
 
 
-@still_open("a spare learns only the exception's class")
+@still_open("a spare learns only the exception's class", AttributeError)
 def test_a_spare_outlives_a_handler_that_reads_the_exceptions_argument():
     def program(job, state, run):
         def compute(group, state):
@@ -71,11 +72,12 @@ def test_a_spare_outlives_a_handler_that_reads_the_exceptions_argument():
         (job := Job(stage, program)).reach(5)
         stage.kernel.run(3)
         job.kill(1)
-        job.ends()
-        assert all(readable)
+        assert job.shards() == [20] * 3
+        if not all(readable):
+            raise AttributeError("loss")
 
 
-@still_open("the others stop waiting for that call")
+@still_open("the others stop waiting for that call", StateError)
 def test_a_run_may_end_with_a_call_in_flight_that_a_rank_makes_25_s_late():
     def program(job, state, run):
         def compute(group, state):
@@ -89,10 +91,14 @@ def test_a_run_may_end_with_a_call_in_flight_that_a_rank_makes_25_s_late():
         run(state, job.compute, job.apply, 10)
 
     with staged(3) as stage:
-        assert Job(stage, program, 3, spares=0, arrival_timeout_s=600).shards(90) == [10] * 3
+        job = Job(stage, program, 3, spares=0, arrival_timeout_s=600)
+        is_prompt = stage.kernel.run(90, lambda: all(it.ended for it in job.scripts.values()))
+        if all(isinstance(end, StateError | CollectiveError) for end in job.ends()):
+            raise job.ends()[0]
+        assert job.shards() == [10] * 3 and is_prompt
 
 
-@still_open("it cannot tell whether its call repeats that run")
+@still_open("it cannot tell whether its call repeats that run", StateError)
 def test_a_host_that_was_left_out_may_have_ended_its_run_with_another_exception():
     def program(job, shown, run):
         def compute(group, state):
@@ -109,10 +115,12 @@ def test_a_host_that_was_left_out_may_have_ended_its_run_with_another_exception(
     with staged(3) as stage:
         (job := Job(stage, program, 3, spares=0)).reach(5)
         job.pause(1, 40)
+        if job.ends()[::2] == [(-1, 100)] * 2:
+            raise_if_refused([job.ends()[1]], "exceptions of different classes")
         assert job.shards() == [100] * 3
 
 
-@still_open("a change to one waiting state outdates the copies of all")
+@still_open("a change to one waiting state outdates the copies of all", StateError)
 def test_a_loss_after_a_change_to_one_of_two_sharded_states_costs_only_time():
     def program(job, state, run):
         other = State({"rate": np.ones(1, int)}, {"own": np.zeros(1, int)})
@@ -133,8 +141,10 @@ def test_a_loss_after_a_change_to_one_of_two_sharded_states_costs_only_time():
     ("clears", "count"),
     [
         (False, 10),
-        pytest.param(True, 10, marks=still_open("the steps may read that list")),
-        pytest.param(False, 100_000, marks=still_open("what is too large counts as changed")),
+        pytest.param(True, 10, marks=still_open("the steps may read that list", StateError)),
+        pytest.param(
+            False, 100_000, marks=still_open("what is too large counts as changed", StateError)
+        ),
     ],
 )
 def test_an_earlier_runs_checkpoint_counts_if_its_steps_would_be_the_same(clears, count):
@@ -154,10 +164,16 @@ def test_an_earlier_runs_checkpoint_counts_if_its_steps_would_be_the_same(clears
 
     samples = [(index, 7) for index in range(count)]
     with staged(2) as stage:
-        assert Saving(stage, program).outcome(12) == {210}
+        outcome = (job := Saving(stage, program)).outcome(12)
+        raise_if_refused(job.ends(), "an earlier run()")
+        assert outcome == {210}
 
 
-@still_open("the program may yet save that state, which a spare would not get")
+class Unmoved(AssertionError):
+    """The job is right, but is still on its drained host."""
+
+
+@still_open("the program may yet save that state, which a spare would not get", Unmoved)
 def test_a_drain_moves_a_job_that_has_kept_the_state_of_its_warm_up():
     def program(job, state, run):
         def compute(group, state):
@@ -173,14 +189,16 @@ def test_a_drain_moves_a_job_that_has_kept_the_state_of_its_warm_up():
         (job := Job(stage, program)).reach(3)
         stage.cluster.drained.add("h0")
         assert job.shards() == [30] * 3
-        assert "h0" not in hosts[-1]
+        if "h0" in hosts[-1]:
+            raise Unmoved
 
 
-@still_open("its spare cannot join under other ranks first")
+@still_open("its spare cannot join under other ranks first", Unmoved)
 def test_a_drain_moves_a_job_of_one_host_whose_processes_keep_their_ranks(monkeypatch):
     """As those of a PyTorch `Job` do."""
     real = loop.first_request
     monkeypatch.setattr(loop, "first_request", lambda *it: replace(real(*it), keeps_ranks=True))
     with sharded(hosts=1) as job:
         strike(job, "drain", "h0")
-        assert job.run(30, lambda: job.present == ("h1",))
+        if not job.run(30, lambda: job.present == ("h1",)):
+            raise Unmoved

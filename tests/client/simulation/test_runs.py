@@ -8,7 +8,7 @@ import pytest
 
 import timeweave
 from tests.client.simulation.programs import Script, keywords, staged
-from timeweave import State
+from timeweave import JobEnded, State
 from timeweave.agent import relay
 from timeweave.remote.rendezvous import Join
 
@@ -150,6 +150,12 @@ def test_a_lost_state_is_not_made_again_by_another_phases_code():
         assert all("an earlier run() had another" in str(end) for end in stage.results(scripts))
 
 
+def require_to_go_on(script):
+    if isinstance(script.result, JobEnded):
+        raise JobEnded(str(script.result))  # a spare's is also a SystemExit
+    assert not script.ended
+
+
 def test_a_spare_hears_of_the_end_within_30_s_though_the_members_live_on():
     with staged(4) as stage:
         job = Phases(stage, "sharded", between=lambda _: stage.sleep(400), spares=1)
@@ -157,15 +163,19 @@ def test_a_spare_hears_of_the_end_within_30_s_though_the_members_live_on():
         assert stage.kernel.run(30, lambda: job.scripts[3].ended)
 
 
-@pytest.mark.xfail(strict=True, reason="a spare must hear of its job's end within 30 s")
+@pytest.mark.xfail(
+    strict=True, raises=JobEnded, reason="a spare must hear of its job's end within 30 s"
+)
 def test_a_spare_outlasts_a_long_rest_after_the_first_run():
     with staged(4) as stage:
         job = Phases(stage, "replicated", between=lambda _: stage.sleep(40), spares=1)
         job.reach(STEPS + 2)
-        assert not job.scripts[3].ended
+        require_to_go_on(job.scripts[3])
 
 
-@pytest.mark.xfail(strict=True, reason="a late rank must hear of its job's end within 30 s")
+@pytest.mark.xfail(
+    strict=True, raises=JobEnded, reason="a late rank must hear of its job's end within 30 s"
+)
 def test_a_replacement_outlasts_a_long_rest_after_the_first_run():
     with staged(4) as stage:
         job = Phases(stage, "replicated", between=lambda state: stage.sleep(40 * (state.rank >= 0)))
@@ -174,7 +184,7 @@ def test_a_replacement_outlasts_a_long_rest_after_the_first_run():
         job.scripts[1].die()
         job.start(1)
         job.reach(STEPS + 2)
-        assert not job.scripts[1].ended
+        require_to_go_on(job.scripts[1])
 
 
 def test_a_spare_joins_the_members_in_a_plain_group_after_their_last_run():
