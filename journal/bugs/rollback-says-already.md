@@ -1,7 +1,9 @@
-# A rollback that worked said "rolled back already"
+# A rollback that changed a pinned job said "rolled back already"
 
-**Found by** a tester, which is a model. A pinned job's rollback changed only its number of like groups, or its hosts.
+Found by a tester, which is a model. The result was right.
 
-**Cause.** The command compared only versions.
+**Cause.** The command compared versions, and then also counts of like groups, but not the hosts that are in no group.
 
-**Fix.** It compares the counts of like groups too. The tester's script checks that; no test does. A job's listing does not show hosts that are in no group, so that case is open.
+**Fix.** A job's description has a digest of all that a submit can change besides its schedules, and the command compares that.
+
+**Test.** `test_a_rollback_that_changes_only_idle_hosts_is_not_called_a_repeat`.

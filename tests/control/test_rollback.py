@@ -163,3 +163,13 @@ def test_only_the_pinned_one_of_a_jobs_schedules_is_listed_as_pinned(service):
     service.root("train", service.hosts[:2], PlanKey("all-gather", SIZE)).next_version()
     rows = jobs_table(service.status().jobs).splitlines()[1:]
     assert sorted("pinned" in row for row in rows) == [False, True]
+
+
+def test_making_room_spares_each_jobs_previous_version(service):
+    previous = service.submit("train", size=SIZE).version
+    service.submit("train", size=2 * SIZE)
+    made = [service.submit("probe", size=count * SIZE).version for count in (4, 8, 16)]
+    service.settle()
+    collected = service.command("schedule", "collect", "--keep", 1)["collected"]
+    assert made[0] in collected and previous not in collected
+    assert service.command("schedule", "rollback", "train")["version"] == previous

@@ -8,10 +8,12 @@ from contextlib import suppress
 from itertools import product
 
 import pytest
+from click.testing import CliRunner
 
 from benchmarks.clusters import leaf_spine
 from tests.control.test_operator import apply
 from tests.waiting import eventually
+from timeweave.cli import main
 from timeweave.control import leader
 from timeweave.control.api import server
 from timeweave.control.planning import batches, needs, pins, versions
@@ -132,6 +134,15 @@ def test_one_groups_schedule_replaces_only_that_group(service):
         upload(service, (5, 6), 1)
     service.command("schedule", "rollback", "train")
     assert sizes_of(shown(service)) == [1, 1, 1]
+
+
+def test_a_rollback_that_changes_only_idle_hosts_is_not_called_a_repeat(service):
+    for count in 10, 12:
+        version = submit(service, 1, 1, hosts=tuple(service.hosts[:count])).version
+    service.command("schedule", "rollback", version)
+    words = ["schedule", "rollback", "train", "--dir", service.state.path]
+    said = [CliRunner().invoke(main, words).output for _ in range(2)]
+    assert ["rolled back already" in it for it in said] == [False, True]
 
 
 def test_collecting_treats_a_job_whole(service):

@@ -89,10 +89,13 @@ def rollback(service: Service, target: str, version: str | None, name: str) -> N
             raise Refused(f"the job {target!r} has no earlier version")
     request, path = admin.Rollback(version or target, name), f"/v1/schedules/rollback{query}"
     now = service.call("POST", path, request, into=admin.JobInfo)
-    had = jobs[name].plans if query and jobs[name].pin else []
-    if {(it.version, it.copies) for it in had} == {(it.version, it.copies) for it in now.plans}:
+    if query and jobs[name].pin and _state_of(jobs[name]) == _state_of(now):
         click.echo(f"{name} is rolled back already: name a version to go further", err=True)
     service.show_job(now)
+
+
+def _state_of(job: admin.JobInfo) -> tuple[str, set[str]]:
+    return job.layout, {it.version for it in job.plans}
 
 
 @schedule.command()
@@ -100,6 +103,9 @@ def rollback(service: Service, target: str, version: str | None, name: str) -> N
 @click.option("--keep", type=click.IntRange(0), default=0, help="Spare this many of the newest.")
 @on_service()
 def collect(service: Service, versions: tuple[str, ...], keep: int) -> None:
-    """Delete these VERSIONS, or all that are not in use."""
+    """Delete these VERSIONS, or all that are not in use.
+
+    With --keep and no VERSIONS, each job's previous versions stay too.
+    """
     answer = service.call("POST", "/v1/schedules/collect", admin.Collect(list(versions), keep))
     service.show(answer, f"collected: {' '.join(answer['collected']) or 'nothing'}")

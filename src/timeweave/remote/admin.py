@@ -106,6 +106,7 @@ class JobInfo(msgspec.Struct):
     pin: str = ""  # the version that the operator chose, in force or not
     pin_aside: str = ""  # why it is not in force
     previous: str = ""  # the version that a rollback would return it to
+    layout: str = ""  # a digest of its hosts, limits and counts of like groups
 
 
 class Rollback(msgspec.Struct, forbid_unknown_fields=True):

@@ -23,6 +23,7 @@ from timeweave.model.hostlist import compress
 from timeweave.model.names import find_hosts
 from timeweave.remote.admin import JobInfo, PlanInfo
 from timeweave.remote.connection import Refused
+from timeweave.remote.messages import digest
 
 MAX_JOBS = 1024
 MAX_CHECKS = 8  # uploads and bounds that may wait for a worker at once
@@ -97,6 +98,7 @@ class Jobs:
             pin=pin,
             pin_aside=aside,
             previous=self.previous(name).version,
+            layout=digest((job.answer.shape, job.answer.extent, job.answer.copies)),
         )
 
     def all(self) -> list[JobInfo]:

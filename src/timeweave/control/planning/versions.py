@@ -74,6 +74,8 @@ class Versions:
         chosen = set(request.versions or self._by_version()) - in_use
         unused = [version for version in self._by_version() if version in chosen]
         kept = set(unused[max(0, len(unused) - request.keep) :])
+        if request.keep and not request.versions:  # it is making room, and means to spare rollbacks
+            kept |= self._previous()
         wholes = (
             *self._catalog.answers.values(),
             *(it.earlier for it in self._catalog.jobs.values()),
