@@ -135,6 +135,24 @@ def test_a_host_with_a_chassis_id_for_each_port_needs_no_file_if_the_user_says_s
     assert read(dump(TWO_IDS), *HOST_RATE, "--merge", name)[0] == ["g7 leaf1 100", "g7 leaf2 100"]
 
 
+@pytest.mark.parametrize("flags", [("--without", "g7"), ("--hosts", "g[1-2]")])
+def test_nor_does_one_that_is_left_out(read, flags):
+    links, _ = read(dump(TWO_IDS | {"g1": beside(1), "g2": beside(2)}), *HOST_RATE, *flags)
+    assert links == ["g1 leaf1 100", "g2 leaf2 100"]
+
+
+@pytest.mark.parametrize(("port", "hosts"), [("eth", "g[1,7]"), ("port", "g1")])
+def test_an_unclear_name_that_stays_is_refused_beside_a_list_of_hosts(read, port, hosts):
+    """With unknown ports it would stay as a switch."""
+    machines = {f"leaf{n}": [heard("swp1", "g7", n, f"{port}{n}")] for n in (1, 2)}
+    links, error = read(dump(machines | {"g1": beside(1)}), *RATES, "--hosts", hosts)
+    assert links is None and "one host or several: g7" in error
+
+
+def beside(leaf):
+    return [heard("eth1", f"leaf{leaf}", 10 + leaf, "swp2")]
+
+
 def test_merge_is_refused_where_it_cannot_be_right(read):
     twins = {f"leaf{n}": [heard("swp1", "g7", n, "eth1")] for n in (1, 2)}
     assert "g7 cannot be one host" in read(dump(twins), *HOST_RATE, "--merge", "g7")[1]

@@ -92,11 +92,13 @@ def import_command(
         named_hosts = hostlist.expand(",".join(hosts))
     with naming("--merge"):
         merged = hostlist.expand(",".join(merge))
+    with naming("--without"):
+        left_out = hostlist.expand(",".join(without))
     keys = [label.strip() for label in labels.split(",") if label.strip()]
     paths = [STANDARD_INPUT if str(file) == "-" else file for file in files]
-    survey = read_survey(paths, Choices(named_hosts, keep_unnamed, chosen, keys, merged))
+    survey = read_survey(paths, Choices(named_hosts, keep_unnamed, chosen, keys, merged, left_out))
     with naming("--without"):
-        survey.leave_out(hostlist.expand(",".join(without)))
+        survey.leave_out(left_out)
     if hosts:
         with naming("--hosts"):
             survey.keep_hosts(named_hosts)

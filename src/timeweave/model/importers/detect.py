@@ -34,6 +34,7 @@ class Choices:
     topology: str | None = None
     labels: Sequence[str] = ()
     merged: Sequence[str] = ()
+    without: Sequence[str] = ()
 
     def require_only(self, flag: str = "") -> None:
         for name, is_given, kind in (
@@ -89,7 +90,7 @@ def _read_document(document: Any, choices: Choices) -> Survey:
     require(isinstance(document, dict) and document, _UNKNOWN)
     if all(map(lldp.is_lldp, document.values())):
         choices.require_only("--merge")
-        return lldp.read_lldp(document, choices.merged).survey(choices.hosts)
+        return lldp.read_lldp(document, choices.merged, choices.hosts, choices.without)
     if "Instances" in document:
         choices.require_only()
         return clouds.read_ec2(document)

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, TypeVar
 from timeweave.errors import InputError
 from timeweave.model.documents import first_repeat, naming, require
 from timeweave.model.importers.cabling import Cabling, Port, is_switch_port
-from timeweave.model.importers.survey import brief, natural_order
+from timeweave.model.importers.survey import Survey, brief, natural_order
 
 _Item = TypeVar("_Item")
 
@@ -32,10 +32,16 @@ def is_lldp(document: Any) -> bool:
     return isinstance(document, dict) and "lldp" in document
 
 
-def read_lldp(documents: Mapping[str, Any], merged: Collection[str]) -> Cabling:
+def read_lldp(
+    documents: Mapping[str, Any],
+    merged: Collection[str],
+    hosts: Collection[str],
+    without: Collection[str],
+) -> Survey:
     """The keys are the machines' names, which lldpctl does not print.
 
-    Each of the `merged` names is one host, however many chassis ids it has.
+    Each of the `merged` names is one host, however many chassis ids it has. A name need not be
+    clear if it is about to be left out: as one of `without`, or as a host that `hosts` omits.
     No rate is taken, since a port's medium is the nearest that the sender's software knows.
     """
     cabling, heard = Cabling(), []
@@ -44,7 +50,7 @@ def read_lldp(documents: Mapping[str, Any], merged: Collection[str]) -> Cabling:
             heard += _neighbours(name, document)
     silent = sorted(documents.keys() - {it.near.device for it in heard}, key=natural_order)
     heard = _on_own_cables(heard, cabling.notes)
-    names = _device_names(documents, heard, set(map(_short_name, merged)), cabling.notes)
+    names, unclear = _device_names(documents, heard, set(map(_short_name, merged)), cabling.notes)
     seen: dict[tuple[str, str], list[tuple[Port, Port]]] = defaultdict(list)
     echoes = set()  # of its own adapter's other function, or from a bridge
     for it in heard:
@@ -64,7 +70,16 @@ def read_lldp(documents: Mapping[str, Any], merged: Collection[str]) -> Cabling:
         cabling.notes.append(f"left out what these ports heard under their own name: {ports}")
     if silent:
         cabling.notes.append(f"these machines heard no neighbour: {brief(silent)}")
-    return cabling
+    survey = cabling.survey(hosts)
+    left_out = survey.hosts.difference(hosts or survey.hosts).union(without)
+    unclear = [name for name in unclear if name not in left_out]
+    require(
+        not unclear,
+        f"each of these names has several chassis ids, so it could be one host or several: "
+        f"{brief(unclear)}. Rename hosts that share a name. For a single host, include its own "
+        "file with all of its cables, or name it with --merge",
+    )
+    return survey
 
 
 def _on_own_cables(heard: list[_Heard], notes: list[str]) -> list[_Heard]:
@@ -84,10 +99,11 @@ def _on_own_cables(heard: list[_Heard], notes: list[str]) -> list[_Heard]:
 
 def _device_names(
     machines: Collection[str], heard: list[_Heard], merged: set[str], notes: list[str]
-) -> dict[tuple[str, str], str]:
+) -> tuple[dict[tuple[str, str], str], list[str]]:
     """By system name and chassis id, of which a file has only the first.
 
-    A device has its short name, unless another shares that.
+    A device has its short name, unless another shares that. Also returns the names that could be
+    one host or several.
     """
     names = {(it.system, it.chassis): _short_name(it.system) or it.chassis for it in heard}
     names |= {(machine, ""): _short_name(machine) for machine in machines}
@@ -121,19 +137,13 @@ def _device_names(
             for machine in files[short]:
                 _require_own_name(machine, own[short], devices)
                 names[machine, ""] = machine
-    require(
-        not unclear,
-        f"each of these names has several chassis ids, so it could be one host or several: "
-        f"{brief(unclear)}. Rename hosts that share a name. For a single host, include its own "
-        "file with all of its cables, or name it with --merge",
-    )
     twice = first_repeat(names[machine, ""] for machine in machines)
     require(twice is None, f"two files are named for the machine {twice!r}")
     if joined:
         notes.append(f"took these for hosts with a chassis id for each port: {brief(joined)}")
     if apart:
         notes.append(f"kept apart devices that share a name: {brief(sorted(apart))}")
-    return names
+    return names, unclear
 
 
 def _has_domains(short: str, files: list[str], own: list[_Heard], sightings: list[_Heard]) -> bool:
