@@ -13,7 +13,7 @@ from timeweave.model.groups_file import GroupsEntry, mix_of
 from timeweave.model.topology import Host, Link, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan import api
-from timeweave.plan.gather import timing
+from timeweave.plan.gather import planner, timing
 from timeweave.plan.mix import shares
 from timeweave.plan.options import Options
 from timeweave.verify.mix import verify_mix
@@ -81,6 +81,14 @@ def test_groups_keep_to_a_limit_that_their_first_schedules_would_pass(monkeypatc
     monkeypatch.setattr(timing, "flood", flood)
     shares.plan_on_shares(gathers_on_a_ring(), Options(deadline=4))
     assert clock.now_s <= 5
+
+
+def test_late_prices_search_for_no_cut_among_very_many_links(monkeypatch):
+    monkeypatch.setattr(planner, "MOST_HURRIED_LINKS", 0)
+    monkeypatch.setattr(planner, "bound_cut", lambda _: pytest.fail("it searched"))
+    job = Workload(leaves(2, 2), "all-to-all", (0, 1, 2, 3), (8,) * 4, 1 << 20)
+    mix = mix_of(job, [GroupsEntry("all-gather", stride=8, size=1 << 20)], Path())
+    assert shares.price_mix(mix, Options(deadline=-np.inf)).price.any()
 
 
 def test_no_group_is_timed_on_a_sliver_of_the_buffers(monkeypatch):

@@ -58,7 +58,7 @@ def price_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> Priced:
                 )
 
     cut = Proof(workloads, divisions(workloads[0]), options)
-    consider(cut.price, *_largest_gathers_cut(workloads))
+    consider(cut.price, *_largest_gathers_cut(workloads, options))
     length = 1 / np.where(rate > 0, rate, np.inf)
     for _ in range(ROUNDS if any(each.traffic.ndim == 1 for each in workloads) else 1):
         pairs = [_as_pairs(workload, length) for workload in workloads]
@@ -76,10 +76,10 @@ def price_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> Priced:
     return Priced(best_price, best_pairs)
 
 
-def _largest_gathers_cut(workloads: Sequence[Workload]) -> Iterator[np.ndarray]:
+def _largest_gathers_cut(workloads: Sequence[Workload], options: Options) -> Iterator[np.ndarray]:
     if gathers := [each for each in workloads if each.traffic.ndim == 1]:
         largest = max(gathers, key=lambda each: each.traffic.sum())
-        side = api.certificate(largest) != (largest.collective == "reduce-scatter")
+        side = api.certificate(largest, options) != (largest.collective == "reduce-scatter")
         yield (side[largest.topology.tail] & ~side[largest.topology.head]) * 1.0
 
 
