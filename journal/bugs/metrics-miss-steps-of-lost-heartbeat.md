@@ -10,4 +10,6 @@ Found by a model, by reading. While no controller answered, none of a job's step
 
 **Cost.** After a failure, newer figures come one heartbeat later. If a leader counts a heartbeat and dies before it answers, the next counts it too.
 
-**Left.** An agent that ends takes its unsent figures with it, and a leader those that nobody has scraped. Keeping them would take a write to a disk for every step.
+**Later.** An agent that is stopped leaves its unsent figures in its cache, and the next sends them: `test_the_metrics_have_the_steps_of_an_agent_that_has_ended`.
+
+**Left.** An agent that is killed takes them with it, which that test's second case shows, and a leader those that nobody has scraped. Keeping them would take a write to a disk for every step.

@@ -14,7 +14,7 @@ from timeweave.model.membership import Member, Membership
 from timeweave.protocol.telemetry.recent import Recent
 from timeweave.remote import messages
 from timeweave.remote.messages import GroupOrders, GroupReport, Heard, LinkReport, News, PlanKey
-from timeweave.remote.telemetry import HeartbeatAnswer
+from timeweave.remote.telemetry import Heartbeat, HeartbeatAnswer
 
 KEYS = [PlanKey("all-gather", 64)]
 
@@ -145,3 +145,28 @@ def test_each_step_counts_once_in_the_metrics_though_heartbeats_fail(arrives):
     leader, now, failing = Telemetry(), [0], (2, 3)
     asyncio.run(run())
     assert sum(leader.totals.jobs["job"].steps["barrier"].counts.values()) == 6
+
+
+def beat_of(taken_s):
+    (recent := Recent()).meter.time_step("job", "barrier", 0.1, 0.1)
+    return Heartbeat(messages.Registration("a", 1, "127.0.0.1", 1), recent.report(taken_s), taken_s)
+
+
+def steps_counted(leader):
+    job = leader.totals.jobs.get("job")
+    return sum(job.steps["barrier"].counts.values()) if job else 0
+
+
+def test_a_heartbeat_that_was_held_up_behind_later_ones_counts_once():
+    leader, beats = Telemetry(), [beat_of(taken_s) for taken_s in (1, 4, 7)]
+    for beat in *beats, *beats[:2]:
+        leader.hear(beat)
+    assert steps_counted(leader) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="leaders do not store their totals")
+def test_so_does_one_whose_leader_is_lost_before_it_answers():
+    leaders, beat = (Telemetry(), Telemetry()), beat_of(1)
+    for leader in leaders:  # the line sends it again until it is answered
+        leader.hear(beat)
+    assert sum(map(steps_counted, leaders)) == 1

@@ -145,6 +145,12 @@ class Errands:
         with contextlib.suppress(TimeweaveError, TimeoutError):
             await asyncio.wait_for(self._send_heartbeat(), LEAVE_S)
 
+    async def stop_beating(self) -> None:
+        """The figures of a heartbeat that is unanswered go back to the meter."""
+        if task := self._tasks.get("heartbeat"):
+            task.cancel()
+            await asyncio.wait([task], timeout=LEAVE_S)
+
     async def prepare(self, membership: Membership) -> None:
         """Make sure that every member can be addressed."""
 
@@ -308,7 +314,7 @@ class Errands:
         self._witness.fill_in(beat)
         try:
             return await self._line.call(Kind.HEARTBEAT, beat, HeartbeatAnswer, CALL_TIMEOUT_S)
-        except TimeweaveError as error:
+        except (TimeweaveError, asyncio.CancelledError) as error:
             if not isinstance(error, Refused):  # or it might be refused for ever
                 site.recent.meter.put_back(counters.usage)
             raise

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import uvloop
 
+from timeweave.agent import figures
 from timeweave.agent.crossover import Crossover
 from timeweave.agent.door import Door
 from timeweave.agent.ecmp.dialer import Dialer
@@ -118,6 +119,8 @@ async def _serve(
     packets.listen(lambda data, _: errands.surveyor.hears(data))  # a survey may come first
     fabric = await errands.join()
     node = Node(RealWorld(pump, packets, dialer, errands), host, incarnation, key, fabric)
+    unsent = cache / f"figures-{state.key(f'figures {host}').hex()[:16]}"
+    figures.inherit(node.site.recent.meter, unsent)
     errands.start(node)
 
     def on_datagram(data: bytes, arrived_s: float) -> None:
@@ -144,6 +147,8 @@ async def _serve(
     crossing.cancel()
     crossover.close()
     dialer.close()
+    await errands.stop_beating()
+    figures.bequeath(node.site.recent.meter, unsent, node.site.world.now())
 
 
 def serve(state: StateDir, host: str, listen: str, advertise: str, port: int, cache: Path) -> None:

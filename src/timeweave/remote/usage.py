@@ -14,6 +14,7 @@ STEP_BUCKETS_S = (
     *(1.0, 1.2, 1.5, 2.0, 3.0, 5.0, 10.0, 20.0, 30.0),
 )
 BUSY = np.dtype([("link", "<i4"), ("busy_s", "<f4")])
+REPEATED_USAGES = 8  # that an agent may have to send again, and the leader knows again
 
 Cause = Literal["failure", "bad_link"]
 

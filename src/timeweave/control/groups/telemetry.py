@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import secrets
 import time
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import cache, partial
@@ -31,6 +31,7 @@ from timeweave.remote.telemetry import (
     Wait,
     name_members,
 )
+from timeweave.remote.usage import REPEATED_USAGES, Usage
 
 GATHER_S = 8.0  # two heartbeats and an upload
 OVERDUE_S, STALE_S = HEARTBEAT_EVERY_S + 1, 2 * HEARTBEAT_EVERY_S + 1
@@ -51,6 +52,7 @@ class Telemetry:
     def __init__(self) -> None:
         self.counters: dict[str, Counters] = {}
         self._latest: dict[str, Heartbeat] = {}
+        self._counted: dict[str, deque[Usage]] = defaultdict(lambda: deque(maxlen=REPEATED_USAGES))
         self._heard_s: dict[str, float] = {}
         self.slowness, self.totals = Slowness(), Totals()
         self.memberships = Memberships()
@@ -58,8 +60,9 @@ class Telemetry:
 
     def hear(self, heartbeat: Heartbeat) -> list[TraceRequest]:
         host = heartbeat.agent.host
-        if host not in self.counters or self.counters[host].usage != heartbeat.counters.usage:
-            self.totals.add(heartbeat.counters.usage, time.monotonic() - heartbeat.now_s)
+        if (usage := heartbeat.counters.usage) not in self._counted[host]:
+            self._counted[host].append(usage)
+            self.totals.add(usage, time.monotonic() - heartbeat.now_s)
         self.counters[host] = heartbeat.counters
         self._latest[host], self._heard_s[host] = heartbeat, time.monotonic()
         self.slowness.hear(heartbeat)

@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 from bisect import bisect_left
+from collections import deque
 from heapq import nlargest
 
 import numpy as np
 
 from timeweave.model.membership import Membership
 from timeweave.remote.rendezvous import launch_name
-from timeweave.remote.usage import BUSY, STEP_BUCKETS_S, Loss, StepTimes, Usage
+from timeweave.remote.usage import BUSY, REPEATED_USAGES, STEP_BUCKETS_S, Loss, StepTimes, Usage
 
 MAX_KINDS = 256  # of job and call, should no heartbeat leave for long
 MAX_LOSSES = 64  # in a heartbeat; the longest are kept
@@ -23,7 +24,7 @@ class Meter:
         self._losses: list[Loss] = []
         self._failures: dict[str, tuple[float, float]] = {}  # by launch: the call, and its error
         self._busy_s: dict[str, np.ndarray] = {}
-        self._unanswered: Usage | None = None
+        self._unanswered: deque[Usage] = deque(maxlen=REPEATED_USAGES)
 
     def time_step(self, job: str, call: str, took_s: float, planned_s: float) -> None:
         times = self._steps.get((job, call))
@@ -61,12 +62,15 @@ class Meter:
 
     def put_back(self, usage: Usage) -> None:
         """It may have arrived, so it is taken again unchanged, for the leader to recognise."""
-        self._unanswered = usage
+        self._unanswered.append(usage)
+
+    def take_all(self, now_s: float) -> list[Usage]:
+        taken = [self.take(now_s) for _ in range(len(self._unanswered) + 1)]
+        return [usage for usage in taken if usage.steps or usage.losses]
 
     def take(self, now_s: float) -> Usage:
-        if usage := self._unanswered:
-            self._unanswered = None
-            return usage
+        if self._unanswered:
+            return self._unanswered.popleft()
         links = {}
         for wiring, busy_s in list(self._busy_s.items()):
             used = np.flatnonzero(busy_s)
