@@ -23,3 +23,7 @@ The two sides never run at once, since the rollback ends A's ranks. What is wron
 
 **Given up.** A second model checked the argument, and weighed a tie-break by which only the half with the lowest rank may go on. It would pass the test, but the loss of that half would then end a job with no rollback at all.
 It also leaves the same two histories for `min_size` and for replacements. Only a witness that no snapshot reaches can tell them apart.
+
+**Tried, and undone.** After a start of all controllers, no host's word counted for a launch until that had been seen working. The test then passed. But `test_after_a_restart_most_go_on_without_a_silent_host` failed:
+after a plain restart, the half of a job whose fellows had died could never go on. Those two tests give the controllers the same store and the same request of ranks 2 and 3.
+The one that must be refused only has one more host that vouches for the launch, as a plain restart may have too.

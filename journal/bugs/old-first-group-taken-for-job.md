@@ -21,3 +21,7 @@ The cost above had been hidden by a change of dates in `test_the_calls_of_a_plai
 
 **Tried, undone, and given up.** The proposal was built, and closed the rest. But it refused every plain job's rollback to a version that 0.5.0 replaced, which is plain use after an upgrade.
 The records in `test_nor_is_one_whose_other_groups_have_left_no_plan` are exactly a plain job's, so no rule can refuse one and serve the other. In that case 0.5.0 has already deleted the later groups' plans, and the upgrade loses nothing.
+
+**Shown on real records.** A controller of 0.5.0 was given an all-to-all on four hosts, and then another workload. In two more runs that all-to-all was the first of two groups, and the second group's version was collected.
+All three stores had the same version, demand, basis and method for it, no share of a joint flow and no rooms, and the same history and previous version for the job. Only dates and requests' receipts differed, and those name no group.
+So nothing is left from which an upgrade could learn that there were groups.

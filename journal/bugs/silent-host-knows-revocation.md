@@ -22,7 +22,17 @@ Every start of all controllers then waits as a restore does. The last test above
 
 **Its cost.** With a read-only folder, as in the shipped unit and pods, a dead host and a start of all controllers, or of a lone one, hold up older grants' launches, spares and replacements until that host is drained.
 
-**Given up.** `test_a_revocation_outlasts_the_loss_of_every_reason_to_wait_for_its_host` shows both, and is expected to fail.
+**Later: hosts that the store has never seen** [are waited for too](empty-store-awaits-no-host.md).
 
-- The store has never seen the host that knows, or has it as drained. All that the controllers can read is then as in a new cluster with a host that has no agent yet. The failed try above shows what refusing does to those.
-- A writable folder is rolled back with the store. The same wait would close this, but then no way of running a lone controller could replace a rank after the loss of its host and a restart. That was weighed, and not tried.
+**A writable folder that is rolled back with the store: tried, and undone.** Every start of all controllers was made to wait as a restore does. The second case of
+`test_a_revocation_outlasts_the_loss_of_every_reason_to_wait_for_its_host` then passed. But after a plain restart with one of three hosts dead, a grant that had never been revoked was kept out,
+which `test_a_plain_restart_waits_for_no_dead_host` now forbids.
+
+**Why no rule serves both.** Compare two histories from a moment at which the controllers are stopped:
+
+1. Their machines are snapshotted and started. Only host A reaches them, and it saves a revocation. They are rolled back, A dies, and they start.
+2. A dies, and they start.
+
+The store, the folder, and every other host's memory are the same in both, and the grant's holder sends the same request. So the controllers admit it in both or in neither.
+In general, the hosts that `revoke` must reach have to overlap those that a start must hear. If a start may do with any one host, `revoke` needs them all, and one dead host would stop it.
+Majorities on both sides would stop `revoke`, and every grant after a restart, whenever most agents are down. That case stays expected to fail.

@@ -251,8 +251,16 @@ def test_a_revocation_outlasts_a_snapshot_that_only_a_silent_host_could_tell_of(
         assert (admits(lost.bob), admits(lost.ann)) == (False, True)
 
 
-@pytest.mark.xfail(reason="nothing tells it from a plain start", strict=True, raises=AssertionError)
-@pytest.mark.parametrize("has_backup", [False, True], ids=["host never seen", "note rolled back"])
+AS_A_RESTART = pytest.mark.xfail(reason="it looks like one", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize(
+    "has_backup",
+    [
+        pytest.param(False, id="host never seen"),
+        pytest.param(True, id="note rolled back", marks=AS_A_RESTART),
+    ],
+)
 def test_a_revocation_outlasts_the_loss_of_every_reason_to_wait_for_its_host(
     tmp_path, short_hearing, monkeypatch, has_backup
 ):
@@ -264,6 +272,40 @@ def test_a_revocation_outlasts_the_loss_of_every_reason_to_wait_for_its_host(
         lost.beat(1, 2)
         with contextlib.suppress(Unavailable):
             assert not admits(lost.bob, timeout_s=20)
+
+
+def test_an_empty_store_waits_for_as_many_hosts_as_the_lost_one_had_seen(tmp_path, short_hearing):
+    lost = Revoked(tmp_path, [0], has_backup=False)
+    for is_lost_again in False, True:
+        with lost.service.running():
+            lost.beat(1, 2)
+        if is_lost_again:
+            shutil.rmtree(tmp_path / "data")
+        with lost.service.running():
+            lost.beat(1, 2)
+            with pytest.raises(Unavailable, match=r"not heard r.* drain"):
+                admits(lost.bob, timeout_s=3)
+    with lost.service.running():
+        lost.beat(1, 2, 0)  # the other hosts have never had an agent
+        assert (admits(lost.bob), admits(lost.ann)) == (False, True)
+
+
+def test_or_until_those_that_it_has_not_seen_are_drained(tmp_path, short_hearing):
+    lost = Revoked(tmp_path, [1], has_backup=False)
+    with lost.service.running():
+        lost.beat(1, 2)
+        for host in lost.service.hosts[0], *lost.service.hosts[3:]:
+            lost.service.call("POST", "/v1/drains", Drain(host))
+        assert (admits(lost.bob), admits(lost.ann)) == (False, True)
+
+
+def test_a_plain_restart_waits_for_no_dead_host(tmp_path, short_hearing):
+    service, memories = ScriptedService(tmp_path), [Witness() for _ in range(3)]
+    ann = service.state.grant("ann", tmp_path / "ann")
+    for hosts in (0, 1, 2), (1, 2):
+        with service.running():
+            send_heartbeats(service, memories, *hosts)
+            assert admits(ann, timeout_s=20)
 
 
 def test_what_a_command_writes_to_a_folder_is_synced_with_its_name(tmp_path, monkeypatch):

@@ -57,6 +57,9 @@ class Witness:
         ):
             known.mark = mark
             self._changed.set()
+        if answer.mark and answer.agents != known.agents:
+            known.agents = answer.agents
+            self._changed.set()
         for group, generation in answer.judged.items():
             if known.generations.get(group) == generation:
                 del known.generations[group]

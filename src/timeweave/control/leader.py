@@ -70,7 +70,7 @@ class Leader:
             catalog.store,
             catalog.write,
             catalog.agents.keys,
-            lambda: len(cluster.topology.hosts),
+            lambda: cluster.topology.hosts,
             lambda host: host in cluster.topology.index and host not in cluster.drained_hosts,
             has_notes=not state or state.takes_notes(),
         )

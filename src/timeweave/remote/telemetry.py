@@ -164,6 +164,7 @@ class HeartbeatAnswer(msgspec.Struct):
     asks: bool = False  # for its testimony
     mark: Mark | None = None  # once it has testified
     judged: dict[str, int] = {}  # the generations of its testimony, which it may now forget
+    agents: int = 0  # with `mark`: how many hosts have had one
 
 
 class HostStep(msgspec.Struct):

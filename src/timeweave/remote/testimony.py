@@ -18,3 +18,4 @@ class Testimony(msgspec.Struct):
     mark: Mark = Mark()  # the latest that it has heard of
     generations: dict[str, int] = {}  # by group, those that its ranks entered last
     revoked: dict[str, int] = {}
+    agents: int = 0  # how many hosts had had one at its mark

@@ -68,6 +68,7 @@ async def _hear_testimony(
 def _note_heard(leader: Leader, heartbeat: Heartbeat, answer: HeartbeatAnswer) -> bool:
     """Returns whether the catalog must settle before the answer is sent."""
     revocations, answer.mark = leader.revocations, leader.witnesses.mark
+    answer.agents = leader.witnesses.agent_count
     revocations.hear(heartbeat)
     if heartbeat.revoked != revocations.tag:
         answer.revoked = revocations.tag, dict(revocations.names)

@@ -12,6 +12,7 @@ controllers start, every agent testifies to what it remembers:
 4. Grants wait until every host has had its chance. After a restore, or on empty disks, older ones
    wait for every host that has had an agent, unless it is drained. So they do in every era if the
    cluster's folder takes no notes, since one silent host may be all that knows of a snapshot.
+   If a lost history had seen agents on more hosts, they also wait for those that this one has not.
 5. Rule 3 needs half of a generation to know of a later one. So a group that has shrunk does not
    shrink again before then.
 """
@@ -34,6 +35,7 @@ from timeweave.control.storage.store import EPOCH_KEY, Store, new_epoch
 from timeweave.errors import Unavailable
 from timeweave.model.hostlist import compress
 from timeweave.model.membership import QUORUM
+from timeweave.model.topology import Host
 from timeweave.protocol.liveness.processes import parent_generation
 from timeweave.remote.rendezvous import Join, launch_name
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S, shorten
@@ -60,6 +62,7 @@ class _Hearing(msgspec.Struct):
     is_restored: bool = False  # or may be, and some host has yet to tell of its revocations
     marks: dict[str, int] = {}  # by host, a revision that it has shown that it knows
     exempt: tuple[str, ...] = ()  # the earlier eras since a restore, whose grants need not wait
+    lost_agents: int = 0  # while `is_restored`: on how many hosts a lost history had seen one
 
     def suspect_restore(self) -> None:
         self.is_restored, self.exempt = True, ()
@@ -73,7 +76,8 @@ class _Hearing(msgspec.Struct):
         is_restored = era.is_restore or self.is_restored
         doubts = inherited, self.number + 1, since, set(agents), forgot, is_restored
         exempt = (*self.exempt, self.era) if self.is_restored and not era.is_restore else ()
-        return _Hearing(era.token, False, set(), *doubts, self.marks, exempt[-KEPT_ERAS:])
+        kept = self.marks, exempt[-KEPT_ERAS:], self.lost_agents
+        return _Hearing(era.token, False, set(), *doubts, *kept)
 
 
 def _key(group: str) -> int:
@@ -86,7 +90,7 @@ class Witnesses:
         store: Store,
         write: Callable[[str, bytes], None] = lambda key, value: None,
         agents: Callable[[], Collection[str]] = tuple,
-        host_count: Callable[[], int] = int,
+        hosts: Callable[[], Collection[Host]] = tuple,
         is_in_service: Callable[[str], bool] = bool,
         has_notes: bool = True,
     ) -> None:
@@ -95,7 +99,7 @@ class Witnesses:
         `has_notes` says that the cluster's folder keeps revocations, so that no agent has to.
         """
         self._is_in_service, self._has_notes = is_in_service, has_notes
-        self._store, self._write, self._agents, self._host_count = store, write, agents, host_count
+        self._store, self._write, self._agents, self._hosts = store, write, agents, hosts
         self._archive = Archive(store, tuple, {})
         self._formed: LRUCache[str, int] = LRUCache(KEPT_RECORDS)  # one read serves all hosts
         self._shrunk_at = 0  # no group has shrunk at a later revision
@@ -107,6 +111,11 @@ class Witnesses:
     @property
     def mark(self) -> Mark:
         return Mark(self._position.token, self._position.revision)
+
+    @property
+    def agent_count(self) -> int:
+        """On how many hosts one has run, for the agents to remember."""
+        return max(len(self._agents()), self._hearing.lost_agents)
 
     async def load(self) -> None:
         keys = LINEAGE_KEY, HEARING_KEY
@@ -141,7 +150,14 @@ class Witnesses:
 
     async def judge(self, host: str, testimony: Testimony) -> None:
         """Rule 1."""
-        if not self.epoch and await self._lacks(testimony) and not self.epoch:
+        is_news = not self.epoch or testimony.agents > self.agent_count
+        if not (is_news and await self._lacks(testimony)):
+            return
+        if testimony.agents > self.agent_count:
+            self._hearing.lost_agents = testimony.agents
+            self._hearing.suspect_restore()
+            self._save()
+        if not self.epoch:
             log.warning("the store lacks changes that a host remembers", extra={"host": host})
             self._write(EPOCH_KEY, epoch := new_epoch()[EPOCH_KEY])
             self.epoch = epoch.decode()
@@ -210,20 +226,23 @@ class Witnesses:
             await asyncio.sleep(LOOK_S)
 
     def _awaited(self) -> list[str]:
-        return sorted(filter(self._is_in_service, self._hearing.awaited))
+        awaited, seen = self._hearing.awaited, self._agents()
+        if len(seen) < self._hearing.lost_agents:
+            awaited = awaited.union(host.name for host in self._hosts() if host.name not in seen)
+        return sorted(filter(self._is_in_service, awaited))
 
     def _has_recalled(self) -> bool:
         """Whether the hosts have told of the revocations that a restore may have undone."""
         hearing = self._hearing
         has_any = self._has_notes or hearing.heard
         if hearing.is_restored and has_any and self._has_waited() and not self._awaited():
-            hearing.is_restored = False
+            hearing.is_restored, hearing.lost_agents = False, 0
             self._save()
         return not hearing.is_restored
 
     def _has_waited(self) -> bool:
         heard, is_late = self._hearing.heard, time.monotonic() > self._began_s + HEARING_S
-        return is_late or (bool(heard) and len(heard) >= self._host_count())
+        return is_late or (bool(heard) and len(heard) >= len(self._hosts()))
 
     def _vouching_for(self, record: Record, whole: Record) -> set[str]:
         """Rule 2. What hosts forgot no longer matters to a generation that is known as current."""

@@ -1,0 +1,15 @@
+# On empty disks, a revoked grant worked while the host that knew was silent
+
+Found by a model, in a test of [the wait after a restore](silent-host-knows-revocation.md). It had been given up, as the same as a new cluster.
+
+**Cause.** Grants waited only for hosts on which the store had seen an agent. An empty or old store has seen none, or too few.
+
+**Fix.** It is not the same as a new cluster: the agents that are heard remember a history that the store lacks. They now also remember on how many hosts that history had seen an agent.
+While the store has seen fewer, grants wait for its other undrained hosts. A count keeps heartbeats' answers small, which a list of names would not.
+
+**Test.** The first case of `test_a_revocation_outlasts_the_loss_of_every_reason_to_wait_for_its_host`, and the three tests after it.
+
+**Cost.** If a host is gone for good after such a restore, those that never had an agent must be drained with it. The error names them all. A plain restart waits for nothing more.
+
+**Left.** The count misses a host whose first agent started after every host that is heard had fallen silent, and a host's first agent after the restore can make up for a missing one.
+A host that is drained, or not in the restored topology, is not waited for.
