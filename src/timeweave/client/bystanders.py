@@ -20,16 +20,17 @@ class Bystanders:
         """Whether the copies of their shards are outdated."""
         return bool(self._changed)
 
-    def precede(self, running: State) -> bool:
+    def hold_up_a_drain(self, running: State) -> bool:
         """Whether the program still holds a state that it ran before it first ran this one.
 
-        In a job of one host any other counts, since it has no copy elsewhere.
+        Any other counts if it is sharded, or the job has one host: no other host has it.
         """
+        states = list(self._seen)
+        earlier = list(takewhile(lambda it: it is not running, states))
         return any(
-            state is not running and state.number != NOT_HELD
-            for state in takewhile(
-                lambda it: self.are_on_one_host or it is not running, list(self._seen)
-            )
+            state in earlier or state.sections or self.are_on_one_host
+            for state in states
+            if state is not running and state.number != NOT_HELD
         )
 
     def note_change(self) -> None:

@@ -76,7 +76,7 @@ AWAITING = (
     "or for a replacement with TIMEWEAVE_LAUNCH_ID=%s"
 )
 PINNED = (
-    "a drain waits for this run() to end, since the program still holds an earlier State, which a "
+    "a drain waits for this run() to end, since the program still holds another State, which a "
     "spare would not get"
 )
 
@@ -233,7 +233,7 @@ def custody_of(
     held = keeper.held(sorted({keeper.state.number, coming} - {NOT_HELD}))
     beginning = keeper.first_step, tuple(keeper.starts.values()), keeper.state.written
     custody = Custody(held, keeper.floor, wait_s, unfit, *beginning, keeper.is_opening)
-    return replace(custody, is_pinned=keeper.bystanders.precede(keeper.state))
+    return replace(custody, is_pinned=keeper.bystanders.hold_up_a_drain(keeper.state))
 
 
 def meet(group: Group, timeout_s: float) -> None:
@@ -458,9 +458,9 @@ class Loop:
         if state.step == self._steps:
             keeper.compare()
             self._announce_end()
-        elif not self._lacks_ranks and keeper.bystanders.precede(state):
+        elif not self._lacks_ranks and keeper.bystanders.hold_up_a_drain(state):
             gc.collect()  # a state and its keeper refer to each other
-            if group.rank == 0 and keeper.bystanders.precede(state):
+            if group.rank == 0 and keeper.bystanders.hold_up_a_drain(state):
                 log.warning(PINNED)
         return False
 

@@ -329,7 +329,7 @@ class Course:
         def ask() -> Join:
             custody = loops.custody_of(keeper, since_s, timeout_s)
             custody = replace(custody, stop=self.stops.get(self.run - 1), written=state.written)
-            custody = replace(custody, is_pinned=self._bystanders.precede(state))
+            custody = replace(custody, is_pinned=self._bystanders.hold_up_a_drain(state))
             return replace(asked, custody=custody)
 
         try:

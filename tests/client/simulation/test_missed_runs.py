@@ -150,19 +150,42 @@ def test_a_drain_does_not_wait_for_every_other_state(other):
         assert job.shards() == [30] * 3 and "h0" not in hosts[-1]
 
 
-@pytest.mark.xfail(
+NOT_HANDED_OVER = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="only the running state is handed over"
 )
-def test_a_drain_in_the_last_training_leaves_rank_0_with_the_scores():
-    def program(job, scores, run):
+
+
+@pytest.mark.parametrize("kind", ["sharded", pytest.param("replicated", marks=NOT_HANDED_OVER)])
+def test_a_drain_in_the_last_training_leaves_rank_0_with_the_scores(kind):
+    def program(job, shown, run):
+        scores = shown if kind == "sharded" else State(dict(shown))
         run(state := State(), job.compute, nothing, 2)
         run(scores, job.compute, job.apply, 2)
         run(state, job.compute, nothing, 30)
+        shown.rank = scores.rank
 
     with staged(3) as stage:
         (job := Job(stage, program, 3)).reach(2)
         stage.cluster.drained.add("h0")
         assert (0, 2) in job.ends()
+
+
+@pytest.mark.parametrize("scores_are", ["cleared", "made anew"])
+def test_a_drain_in_training_does_not_end_a_job_with_sharded_scores(scores_are):
+    def program(job, state, run):
+        scores = State(sharded={"hits": np.zeros(1)})
+        for steps in 4, 24:
+            run(state, job.compute, job.apply, steps)
+            if scores_are == "cleared":
+                scores["hits"] = 0
+            else:
+                scores = State(sharded={"hits": np.zeros(1)})
+            run(scores, job.compute, nothing, scores.step + 2)
+
+    with staged(4) as stage:
+        (job := Job(stage, program)).reach(5)
+        stage.cluster.drained.add("h0")
+        assert job.shards() == [24] * 3
 
 
 def killed_after_a_change_by_a_variable(stage, what):
