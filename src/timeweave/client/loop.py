@@ -158,11 +158,13 @@ def enter(
     timeout_s: float,
     idle: Idle,
     asking: Callable[[], Join] | None = None,
+    on_joiner: Callable[[Joiner], None] = lambda _: None,
 ) -> Group:
     """The group, once it has admitted this process. `asking` gives the request to send instead."""
     identity = dataclasses.replace(identity, size=request.launch_size, ranks=request.ranks)
     joiner, ask = Joiner(identity), asking or (lambda: request)
     joiner.on_answer = idle.hear
+    on_joiner(joiner)
     try:
         admission = _persist(joiner, lambda: joiner.join(ask()), timeout_s, ask().generation >= 0)
     finally:

@@ -6,9 +6,9 @@
 3. A process that the job has left behind in an earlier run returns from that run with no state,
    since only the program's later call has the code for the present one.
 4. After an exception, the next call begins a new run only if it does so on every member, and is not
-   just another try at a step whose calls or `apply` failed. Otherwise the process goes back into
-   the run that it left, if it has that run's code. If that run has since ended in another way, a
-   repeated call falls under rule 3.
+   just another try to enter, or at a step whose calls or `apply` failed. Otherwise the process goes
+   back into the run that it left, if it has that run's code. If that run has since ended in another
+   way, a repeated call falls under rule 3.
 5. Until a further run of a sharded state has made a step, an idle process waits for a place from
    within the run before: it is *behind*. If it gets one, that run returns with the lost rank's
    state, so that the program can do to it what it does between the two. The others wait meanwhile.
@@ -309,9 +309,13 @@ class Course:
         has_its_code = not last or _sources(last.code) == _sources(code)
         is_repeated = bool(keeper and keeper is last and has_its_code and raised_at == steps)
         is_retry = is_repeated and (self._has_failed or state.is_torn)
-        if is_repeated:
-            self.stops[self.run] = self.stops[self.run]._replace(is_repeated=True)
         may_stay = raised_at is not None and not is_retry
+        if is_repeated and place.run < self.run:  # it had yet to enter, and so asks as before
+            del self.stops[self.run]
+            may_stay = self._unsure is not None
+            self.run -= may_stay
+        elif is_repeated:
+            self.stops[self.run] = self.stops[self.run]._replace(is_repeated=True)
         if keeper:
             keeper.reopen(code, self.run + may_stay)
         self._unsure = self.stops.get(self.run) if may_stay else None
@@ -334,7 +338,7 @@ class Course:
 
         try:
             idle = self._idle = Idle(request, timeout_s, is_behind=self._is_behind)
-            self._group = loops.enter(identity, request, timeout_s, idle, ask)
+            self._group = loops.enter(identity, request, timeout_s, idle, ask, self._note_joiner)
         except loops.Forgotten:
             if self._is_behind:
                 raise
@@ -353,6 +357,9 @@ class Course:
                 "another compute or apply"
             )
         return self._group
+
+    def _note_joiner(self, joiner: Joiner) -> None:
+        self._last_joiner = joiner
 
     def keeper(self, state: State, has_restore: bool, code: object) -> Keeper:
         assert self._group

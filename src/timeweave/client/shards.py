@@ -269,10 +269,11 @@ class Shards(Keeper):
             shelf.unused.clear()
 
     def reopen(self, code: object, run: int) -> None:
-        is_further, is_next = run != self.run, run == self.run + 1
+        is_further = run != self.run
+        is_next = run == self.run + 1 or (self.is_opening and not is_further)
         state, before = self.state, self._left_as
         super().reopen(code, run)
-        if (number := self.state.number) != NOT_HELD and is_further:
+        if (number := self.state.number) != NOT_HELD and (is_further or is_next):
             self.is_opening = is_next
             self._given = [digest for _, digest in self._left_as]
             state.written |= {

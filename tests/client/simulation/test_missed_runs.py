@@ -249,9 +249,47 @@ def test_ranks_that_are_interrupted_as_a_reform_admits_them_go_on_in_it(ranks, m
     interrupt_admissions(ranks, monkeypatch, lambda group: group.abort())
 
 
-@pytest.mark.xfail(strict=True, raises=StateError, reason="it forgets the ticket that is admitted")
 def test_so_do_those_that_are_interrupted_as_a_further_run_admits_them(monkeypatch):
     interrupt_admissions((0, 1, 2), monkeypatch, lambda _: [][0])
+
+
+def interrupted_as_they_ask(stage, ranks, monkeypatch, handle=nothing):
+    def interrupted(joiner, request, timeout_s, real=Joiner._ask):
+        if request.run and request.custody and (rank := request.ranks[0]) in signals:
+            signals.remove(rank)
+            raise LookupError
+        return real(joiner, request, timeout_s)
+
+    def program(job, state, run):
+        for steps in 3, 20:
+            while state.step < steps:
+                try:
+                    run(state, job.compute, job.apply, steps)
+                except LookupError:
+                    handle(state)
+
+    signals = list(ranks)
+    monkeypatch.setattr(Joiner, "_ask", interrupted)
+    return Job(stage, program)
+
+
+@pytest.mark.parametrize("ranks", [(1,), (0, 1, 2), (0, 1, 2) * 2], ids=str)
+def test_so_do_those_that_are_interrupted_as_they_ask_for_a_further_run(ranks, monkeypatch):
+    with staged(4) as stage:
+        (job := interrupted_as_they_ask(stage, ranks, monkeypatch)).reach(5)
+        job.kill(1)
+        assert job.shards() == [20] * 3
+
+
+def test_a_change_after_such_an_interruption_is_not_dropped_with_a_lost_rank(monkeypatch):
+    def handle(state):
+        state["own"] += 100
+        stage.sleep(8)
+
+    with staged(4) as stage:
+        (job := interrupted_as_they_ask(stage, (0, 1, 2), monkeypatch, handle)).reach(3)
+        job.kill(1)
+        assert all(OUTDATED in str(end) for end in job.ends())
 
 
 class EndOfEpoch(Exception):
