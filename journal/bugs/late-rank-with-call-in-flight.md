@@ -1,6 +1,6 @@
 # A rank that meets a run's last exception 25 s late fails the next run
 
-A model listed it as it worked on earlier fixes, and another showed it on the simulated cluster. With a call in flight, the two punctual ranks raised `StateError`. The late one had not ended after 600 s, which was its arrival timeout.
+A model listed it as it worked on earlier fixes, and another showed it on the simulated cluster. With a call in flight, the two punctual ranks raised `StateError`. The late one raised only after its arrival timeout of 600 s.
 
 **Cause.** Probably the punctual ranks stop waiting for that call, so that the step fails on the late one. That was not traced.
 

@@ -8,6 +8,8 @@ Found by a tester, a model that had written none of the code.
 
 **Fix.** A repeated call asks with the same ticket, and so enters that generation.
 
-**Open.** The ticket with which `run` itself enters is still forgotten, as `test_so_do_those_that_are_interrupted_as_a_further_run_admits_them` shows. So is any ticket if the next call is of another run.
+[A later fix](signal-as-further-run-begins.md) keeps the ticket with which `run` itself enters.
+
+**Open.** A ticket is forgotten if the next call is of another run.
 
 **Test.** `test_ranks_that_are_interrupted_as_a_reform_admits_them_go_on_in_it` in `tests/client/simulation/test_missed_runs.py`.

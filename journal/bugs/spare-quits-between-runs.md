@@ -8,4 +8,6 @@ Found by a tester, a model that had written none of the code.
 
 **Fix.** None; this is open. In one try a spare waited for half of `rejoin_timeout_s`. It then heard of a finished job's end after 151 s, which broke the 30 s of `late_ranks_told`, so that was undone. Members that live on look the same whether or not another run will come. `test_a_spare_hears_of_the_end_within_30_s_though_the_members_live_on` now holds the limit.
 
+No rule can pass both tests. For 40 s after the first run their programs do the same, and one demands that the spare has ended by then, the other that it has not.
+
 **Test.** `test_a_spare_outlasts_a_long_rest_after_the_first_run` in `tests/client/simulation/test_runs.py`.

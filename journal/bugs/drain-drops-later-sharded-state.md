@@ -1,0 +1,13 @@
+# A drain dropped the shards of a later State
+
+Found by a model, as it worked on [an earlier bug](drain-in-last-evaluation-loses-model.md).
+
+**How it showed.** A program trained one `State` and evaluated with a sharded one, in turn. After a drain in training, the next evaluation raised `StateError`. If none followed, no process ended with the drained rank's scores.
+
+**Cause.** Only a `State` that had run before the running one held a drain up, though a spare gets no other `State` at all.
+
+**Fix.** Any other sharded `State` that the program still holds does so too.
+
+**Cost.** Such a job is not drained until it drops that `State`, and rank 0 logs why. One that never read or wrote it between runs could move before.
+
+**Test.** `test_a_drain_in_training_does_not_end_a_job_with_sharded_scores`, and the sharded case of `test_a_drain_in_the_last_training_leaves_rank_0_with_the_scores`, in `tests/client/simulation/test_missed_runs.py`.
