@@ -6,6 +6,6 @@
 
 **Cause.** A migrated job has no counts of like groups, and a guessed list of hosts. The real ones differed, which counted as a change and replaced the job's previous answer.
 
-**Fix.** `Answer.has_layout_of` compares only what is known. So the first submit after the upgrade is not a step to roll back, if it changes no schedule.
+**Fix.** The first submit after the upgrade is not a step to roll back, if it changes no schedule. That was [narrowed later](upgraded-rollback-skips-submit.md).
 
 **Test.** `test_the_same_submit_after_the_upgrade_is_no_change_to_roll_back`.

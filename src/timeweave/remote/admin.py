@@ -107,6 +107,7 @@ class JobInfo(msgspec.Struct):
     pin_aside: str = ""  # why it is not in force
     previous: str = ""  # the version that a rollback would return it to
     layout: str = ""  # a digest of its hosts, limits and counts of like groups
+    may_lack_groups: bool = False  # it is back at a submit that release 0.5 did not store whole
 
 
 class Rollback(msgspec.Struct, forbid_unknown_fields=True):

@@ -257,7 +257,7 @@ class Assignments:
         self._catalog.acknowledge(plans)
         had, revision = job.answer, self._cluster.settings.revision
         history = (*(old for old in job.history if old != answer.version), answer.version)
-        if had.plans and (had.versions != answer.versions or not had.has_layout_of(answer)):
+        if had.plans and job.is_changed_by(answer):
             job = self._leaving(name, job)
         job = replace(job, answer=answer, requests=(), history=history[-MAX_HISTORY:])
         self._catalog.put_job(name, replace(job, revision=revision))

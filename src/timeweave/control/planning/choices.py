@@ -58,7 +58,7 @@ class Choices(Desk):
         whole = self._whole(name, version, as_previous)
         olds = self._versions.plans_of(whole) if whole else [old]
         present = self._catalog.jobs.get(name, Job()).answer
-        if present.has_layout_of(whole or present) and self._has_carried(name, olds):
+        if present.layout == (whole or present).layout and self._has_carried(name, olds):
             earlier = whole if as_previous else None
             return change.once(subject_of(name), lambda: self._keep_pins(name, earlier))
         async with AsyncExitStack() as files:
@@ -217,6 +217,7 @@ class Choices(Desk):
         if alone := bool(lead or job.answer.shape):
             plan = self._within(job.answer.extent or plans[0].demand, plan)
         answer = replace(job.answer, lead=lead, alone=alone, has_extra=0 < lead == len(plans))
+        answer = replace(answer, unlisted=answer.unlisted and alone)
         return answer, [*plans[:lead], plan, *plans[lead + 1 :]]
 
     def _supersedes(self, name: str, job: Job, request: Request, plan: Plan) -> bool:

@@ -98,7 +98,8 @@ class Jobs:
             pin=pin,
             pin_aside=aside,
             previous=self.previous(name).version,
-            layout=digest((job.answer.shape, job.answer.extent, job.answer.copies)),
+            layout=digest(job.answer.layout),
+            may_lack_groups=job.answer.unlisted or bool(job.pins and job.answer.is_uncounted),
         )
 
     def all(self) -> list[JobInfo]:

@@ -56,6 +56,7 @@ class Answer(msgspec.Struct, frozen=True, dict=True):
     has_extra: bool = False  # its last plan is for a call that was only pinned
     partial: bool = False  # it may have had further groups, of which release 0.5 kept no list
     copies: tuple[int, ...] = ()  # as in `Company`
+    unlisted: bool = False  # as `partial`, but nothing suggests that it had, so it may be used
 
     @cached_property
     def versions(self) -> tuple[str, ...]:
@@ -65,11 +66,15 @@ class Answer(msgspec.Struct, frozen=True, dict=True):
     def version(self) -> str:
         return self.versions[self.lead] if self.plans else ""
 
-    def has_layout_of(self, other: Answer) -> bool:
-        """In what a submit can change with no change of any schedule, as far as that is known."""
-        if any(it.shape and not it.copies for it in (self, other)):  # release 0.5 did not store it
-            return bool(self.shape) == bool(other.shape)
-        return (self.shape, self.extent, self.copies) == (other.shape, other.extent, other.copies)
+    @property
+    def layout(self) -> tuple[str, Demand | None, tuple[int, ...]]:
+        """What a submit can change with no change of any schedule."""
+        return self.shape, self.extent, self.copies
+
+    @property
+    def is_uncounted(self) -> bool:
+        """Release 0.5 stored neither its `copies` nor its `extent`."""
+        return bool(self.shape) and not self.copies
 
 
 class Job(msgspec.Struct, frozen=True):
@@ -96,6 +101,13 @@ class Job(msgspec.Struct, frozen=True):
     @property
     def is_empty(self) -> bool:
         return not (self.answer.plans or self.requests)
+
+    def is_changed_by(self, answer: Answer) -> bool:
+        """Where that cannot be known, a rollback must not pass over it, unless it is refused."""
+        had, is_refused = self.answer, self.earlier.partial and self.earlier.plans
+        if (had.versions, had.shape) != (answer.versions, answer.shape):
+            return True
+        return had.layout != answer.layout and not (had.is_uncounted and is_refused)
 
     def keeping(self, is_kept: Callable[[Request], bool]) -> Job:
         return replace(self, requests=tuple(filter(is_kept, self.requests)))

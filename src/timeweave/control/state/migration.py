@@ -61,7 +61,10 @@ async def migrate_jobs(catalog: Catalog) -> None:
 
 
 def _note_history(catalog: Catalog, name: str, old: OldJob, plans: list[Plan]) -> None:
-    """Which versions had groups was not stored. One that may have must not pass for the job."""
+    """Which versions had groups was not stored. So none may pass for the whole job.
+
+    One is refused if the records suggest groups, as by a plan that no submit explains.
+    """
     had = {*old.history, old.previous}
     given = [it for it in plans if it.version in had or (it.acknowledged and it.job == name)]
     demands = {it.demand for it in given}
@@ -70,22 +73,22 @@ def _note_history(catalog: Catalog, name: str, old: OldJob, plans: list[Plan]) -
     places = {frozenset(it.hosts) for it in demands}
     has_strays = any(not any(place.issuperset(it.hosts) for place in places) for it in others)
     names = {name, *(it.job for it in given)}  # a plan names only the first job that had it
-    own = [it for it in plans if it.job in names]
+    own = [it for it in plans if it.job in names and it.demand not in demands]
     later_groups = set(old.company.demands[1:] if old.company else ())
     for plan in (it for it in given if it.demand not in later_groups):
         is_part = bool(others) and any(set(plan.demand.hosts) < place for place in places)
-        has_siblings = any(_may_be_beside(plan, it, it.demand in demands) for it in own)
+        has_siblings = any(_may_be_beside(plan, it) for it in own)
         has_siblings |= plan.facts.joint
         partial = bool(old.company) or (old.knew_groups and (is_part or has_strays or has_siblings))
-        if partial or plan.version in had:
-            catalog.answers.note(name, Answer((plan.key,), partial=partial))
+        if partial or old.knew_groups or plan.version in had:
+            catalog.answers.note(
+                name, Answer((plan.key,), partial=partial, unlisted=old.knew_groups)
+            )
 
 
-def _may_be_beside(first: Plan, other: Plan, was_given: bool) -> bool:
-    """A submit was answered once all groups had plans. One may since have been given alone."""
-    at = max(first.given_at, first.published_at)
-    is_unexplained = other.given_at > at or not was_given
-    return other.published_at <= at and is_unexplained and other.demand != first.demand
+def _may_be_beside(first: Plan, other: Plan) -> bool:
+    """A submit was answered once all groups had plans."""
+    return other.published_at <= max(first.given_at, first.published_at)
 
 
 def _latest(plans: list[Plan], own: Plan, company: Company, until: float = inf) -> list[Plan]:
@@ -141,5 +144,5 @@ def _migrated(catalog: Catalog, name: str, old: OldJob, stored: list[Plan]) -> J
         tuple(requests.values()),
         (old.pin,) if old.pin else (),
         old.history,
-        Answer((previous,) if previous else (), partial=partial),
+        Answer((previous,) if previous else (), partial=partial, unlisted=old.knew_groups),
     )
