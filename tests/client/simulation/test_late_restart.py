@@ -2,7 +2,6 @@
 
 from tests.client.simulation.programs import staged
 from tests.client.simulation.test_hearsay import there_and_back
-from tests.client.simulation.test_open_bugs import still_open
 from tests.simulation.job import require
 from timeweave import CollectiveError
 
@@ -23,7 +22,6 @@ def errors_of_a_pipeline(seed):
         return stage.results(programs[:3])
 
 
-@still_open("a route that could not resume has no cause")
 def test_a_messages_error_has_the_lost_host_though_an_agent_restarts_15_s_later():
     for seed in range(80):
         for error in errors_of_a_pipeline(seed):

@@ -41,6 +41,7 @@ from timeweave.control.groups.custody import Custodian, Stray, fits, newest
 from timeweave.control.groups.muster import Contacts
 from timeweave.control.groups.spares import Place, Spares, in_its_place, places_of
 from timeweave.control.groups.verdicts import Owed, settle_messages
+from timeweave.model.cause import Cause
 from timeweave.model.custody import NOT_HELD, Number, Stop, Write
 from timeweave.model.membership import QUORUM, SILENCE_S, Departure, Member, Membership
 from timeweave.remote.release import name_release
@@ -83,6 +84,7 @@ class Record(msgspec.Struct, frozen=True):
     resumptions: int = 0  # of all generations so far
     resumed: int = 0  # of the latest ones, without a reform between
     broken: str = ""  # why this generation cannot resume
+    cause: Cause | None = None  # of that
     counted: tuple[Message, ...] = ()  # in doubt when it formed, that count
     owed: tuple[Owed, ...] = ()
     unheard: dict[int, tuple[int, ...]] = {}  # by rank: generations of whose end it may yet ask

@@ -73,7 +73,7 @@ class Meeting:
     is_new: bool = False  # a subgroup that some of its ranks may have yet to make
     waiting: Wait = _UNREAD
     broken: str = ""  # why the present generation cannot resume
-    cause: Cause | None = None  # of that, if this leader has heard it
+    cause: Cause | None = None  # of that
     departure: Departure = Departure.NONE  # if that is only since a rank has gone
     rivals: dict[str, str] = field(default_factory=dict)  # why each of these tickets is refused
     rootless: bool = False  # a reform has been under way for a while with no word from the root
@@ -99,7 +99,8 @@ class Meeting:
     def adopt(self, record: Record | None, revision: int, now: float) -> None:
         if record is not self.record and record != self.record:
             self.record, self.encoded, self.broken = record, {}, record.broken if record else ""
-            self.departure, self.cause = record.departure if record else Departure.NONE, None
+            self.departure = record.departure if record else Departure.NONE
+            self.cause = record.cause if record else None
             self.rootless, self.blaming, self.replacements.offered = False, None, []
             self.waiting, self.has_stepped = Wait("its group has yet to hear of it"), False
             members = record.membership.members if record else ()

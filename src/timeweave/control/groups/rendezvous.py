@@ -450,11 +450,14 @@ class Rendezvous:
         if record and record.membership.generation == join.generation and not record.broken:
             cause = meeting.cause or join.cause
             record = msgspec.structs.replace(
-                record, broken=_failure(join), departure=join.departure
+                record,
+                broken=_failure(join),
+                departure=join.departure,
+                cause=cause and cause.to_pass_on(),
             )
             if not await self._write(join.group, meeting, record):
                 raise Unavailable("the group's record has changed")
-            meeting.cause = cause
+            meeting.cause = cause  # whole
 
     async def _write(self, group: str, meeting: Meeting, record: Record) -> bool:
         revision, meeting.revision = meeting.revision, None
