@@ -12,4 +12,8 @@ That rank printed "Broken pipe" and some fifteen frames. The job succeeded. It c
 **Open** if the store ends later in the wait. A connection before every request would be one a second from each waiting rank, and would still leave a gap.
 The search stays, since without it such a ring waits for its timeout, which is 30 minutes by default.
 
+**A try that was undone** made that connection before every request. The bug's test passed, but one of two runs on real processes still printed the backtrace.
+A process that is exiting probably keeps its port open for a while after its threads have gone. And after 100 such connections in quick succession, PyTorch 2.13 took 5 s to close its store.
+One connection that stays open would have the same gap, and double the store's open files.
+
 **Tests.** `test_a_long_wait_prints_nothing_if_the_store_has_ended`, and for what is open, `test_nor_if_the_store_ends_during_the_wait`.

@@ -9,6 +9,5 @@ Rank 0 sent a request and waited for the reply. Rank 1 waited in a barrier, whil
 
 **Cost.** An insertion and a removal for each callback. A ring beside a callback that never returns waits for the arrival timeout.
 
-**Left.** A signal's handler that would make the missing call later is not waited for. Nothing shows whether a signal will come, and every Python process has a handler.
-
-**Test.** `test_a_callback_that_is_still_running_may_yet_send`, which also shows that a true ring is found afterwards.
+**Test.** `test_a_callback_that_is_still_running_may_yet_send`, which also shows that a true ring is found afterwards. Under PyTorch, `test_a_running_callback_or_a_signals_handler_may_yet_send`.
+A signal's handler had [the same fault](signal-handler-taken-for-deadlock.md).

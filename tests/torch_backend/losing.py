@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,13 +10,14 @@ from datetime import timedelta
 from functools import partial
 from pathlib import Path
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
 from torch.distributed import _functional_collectives as functional
 from torch.distributed.device_mesh import init_device_mesh
 
-from timeweave import CollectiveError
+from timeweave import CollectiveError, connect
 from timeweave.client.torch import alarms, deadlock
 
 RANK, FOLDER = int(os.environ["RANK"]), Path(sys.argv[2])
@@ -183,6 +185,44 @@ def opposite_messages():
     dist.distributed_c10d._set_pg_timeout(timedelta(seconds=30))
     with pytest.raises(CollectiveError, match="wait for each other"):
         dist.barrier() if RANK > 1 else (dist.send, dist.recv)[RANK](token, RANK + 1)
+    meet("done", range(4))
+
+
+def a_callback_or_a_handler_sends():
+    """Rank 0 and 1 wait for each other until then. The callback is one of the plain client's."""
+
+    def send(*_):
+        dist.isend(token, 1, pair)
+
+    token, pair = torch.zeros(1), dist.new_group([0, 1])
+    with connect(launch="plain") as plain:
+        for maker in "callback", "handler":
+            if RANK == 0:
+                if maker == "callback":
+                    plain.irecv(np.zeros(1), 2).add_done_callback(lambda _: send(time.sleep(5)))
+                else:
+                    signal.signal(signal.SIGALRM, send)
+                    signal.alarm(5)
+                meet(maker, [0])
+                dist.recv(torch.zeros(1), 1)
+            elif RANK == 1:
+                dist.recv(token, 0, pair)
+                dist.send(token, 0)
+            elif RANK == 2 and maker == "callback":
+                meet(maker, [0])
+                plain.send(np.zeros(1), 0)
+            dist.barrier()
+
+
+def a_ring_beside_a_future():
+    """The future has no callback, so nothing will ever make the missing call."""
+    pair = dist.new_group([0, 1], timedelta(seconds=6))
+    if RANK == 0:
+        dist.irecv(torch.zeros(1), 2).get_future()
+    if RANK < 2:
+        with pytest.raises(CollectiveError) as caught:
+            dist.recv(torch.zeros(1), 1 - RANK, pair)
+        print(caught.value)
     meet("done", range(4))
 
 

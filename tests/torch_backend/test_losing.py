@@ -4,6 +4,7 @@ import sys
 
 import pytest
 
+from tests.simulation.job import Violation, require
 from tests.torch_backend.test_backend import HERE, pytestmark, run
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.testbed import api
@@ -45,3 +46,13 @@ def test_blocking_calls_in_opposite_orders_fail_before_their_timeout(bed, tmp_pa
 
 def test_so_do_messages_that_nothing_else_can_answer(bed, tmp_path):
     output(bed, tmp_path, "opposite_messages")
+
+
+def test_a_running_callback_or_a_signals_handler_may_yet_send(bed, tmp_path):
+    output(bed, tmp_path, "a_callback_or_a_handler_sends")
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="a future might have a callback")
+def test_a_ring_beside_an_open_future_fails_before_its_timeout(bed, tmp_path):
+    said = output(bed, tmp_path, "a_ring_beside_a_future")
+    require("wait for each other" in said, said)

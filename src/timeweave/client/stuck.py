@@ -1,8 +1,8 @@
 """Fails a blocking call for which the ranks wait in a ring, as `control/groups/rings.py` finds.
 
 A process is *stuck* if it has long waited for a collective or a message, and nothing else in it
-could make a call: neither another thread nor a callback. It then tells the controllers how far it
-has got in each of its groups. A message's route is a group like any other.
+could make a call: no other thread, callback or signal's handler. It then tells the controllers how
+far it has got in each of its groups. A message's route is a group like any other.
 """
 
 from __future__ import annotations
@@ -12,6 +12,7 @@ import contextlib
 import threading
 import time
 import weakref
+from signal import getsignal, valid_signals
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -34,10 +35,19 @@ AGAIN_S = STUCK_EVERY_S + 1.5  # a process tells only at a beat
 # These modules' threads make no call.
 HARMLESS = "multiprocessing.queues", "tqdm.", "torch.utils.data."
 OWN, BACKEND = "timeweave.", "timeweave.client.torch."  # the second's threads start queued calls
+# Nor do these modules' handlers of signals. Those of asyncio need its loop, and so a thread.
+HARMLESS_HANDLERS = "_signal", "asyncio.", "torch.utils.data."
 
 
 def module_of(thread: threading.Thread) -> str:
     return str(getattr(getattr(thread, "_target", None) or thread, "__module__", ""))
+
+
+def has_handler() -> bool:
+    """Whether a signal may yet run the program's own code."""
+    handlers = filter(callable, map(getsignal, valid_signals()))
+    modules = (str(getattr(getattr(it, "func", it), "__module__", "")) for it in handlers)
+    return not all(it.startswith(HARMLESS_HANDLERS) for it in modules)
 
 
 class Waits:
@@ -66,7 +76,7 @@ class Waits:
         self._due_s = now_s + STUCK_EVERY_S
         if any(pairs.may_call for each in self.pairs.valuerefs() if (pairs := each())):
             return
-        if channel.hazards.running_callbacks:
+        if channel.hazards.running_callbacks or has_handler():
             return
         channels = (it for each in self._channels.valuerefs() if (it := each()) and not it.failure)
         called = {_key(each): last_called(each) for each in channels}

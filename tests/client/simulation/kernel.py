@@ -34,6 +34,7 @@ class Process:
         self.stopped, self.dead, self.backlog, self.sockets = 0, False, [], []
         self.threads: dict[greenlet, str] = {}  # with the module that each runs
         self.at_exit: dict[object, greenlet] = {}  # each runs once that thread has returned
+        self.handlers: dict[int, object] = {}  # of signals
         self.context = contextvars.Context()
         self.context.run(OWNER.set, self)
         kernel.processes.append(self)
@@ -307,6 +308,7 @@ def _stand_ins(kernel: Kernel) -> dict[str, object]:
             unregister=lambda handler: OWNER.get().at_exit.pop(handler, None),
         ),
         "parent_process": lambda: None,
+        "getsignal": lambda number: OWNER.get().handlers.get(number),
         "threading": SimpleNamespace(
             Thread=Thread,
             Lock=Lock,

@@ -1,5 +1,9 @@
 """Two ranks that each wait for the other, in another group."""
 
+import asyncio
+import signal
+from functools import partial
+
 import numpy as np
 import pytest
 
@@ -166,6 +170,42 @@ def test_a_callback_that_is_still_running_may_yet_send(call):
 
     with staged(2) as stage:
         assert stage.results(stage.launch(work, range(2), timeout_s=600), 60) == [None] * 2
+
+
+def test_a_signals_handler_may_yet_send():
+    def work(group):
+        if group.rank == 1:
+            return bool(group.recv(np.zeros(1), 0) and group.send(np.zeros(1), 0))
+        process = OWNER.get()
+        process.handlers[signal.SIGALRM] = handler = lambda: group.isend(np.zeros(1), 1)
+        process.after(25, process.spawn, handler)
+        return bool(group.recv(np.zeros(1), 1))
+
+    with staged(2) as stage:
+        assert stage.results(stage.launch(work, range(2), timeout_s=600)) == [True] * 2
+
+
+@pytest.mark.parametrize(
+    "handler",
+    [
+        signal.SIG_IGN,
+        signal.default_int_handler,
+        partial(asyncio.Runner()._on_sigint, main_task=None),
+        pytest.param(
+            lambda *_: None,
+            marks=pytest.mark.xfail(strict=True, raises=Violation, reason="it might make a call"),
+        ),
+    ],
+    ids=["ignored", "Python's", "asyncio's", "the program's"],
+)
+def test_a_handler_that_makes_no_call_hides_no_ring(handler):
+    def work(group):
+        OWNER.get().handlers[signal.SIGINT] = handler
+        return group.recv(np.zeros(1), 1 - group.rank)
+
+    with staged(2) as stage:
+        errors = stage.results(stage.launch(work, range(2), timeout_s=600), 30)
+        assert [each.kind for each in errors] == ["mismatch"] * 2
 
 
 @pytest.mark.parametrize("late_s", [9, 12, 16, 21])

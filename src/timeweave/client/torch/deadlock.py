@@ -1,11 +1,11 @@
 """Finds ranks that are blocked in each other's groups, as after calls in opposite orders.
 
-A rank is *stuck* if it has long waited for a call, and has no other thread or future that could
-make one. It then puts in the store how many calls it has made in each group. A rank that is stuck
-in a group's nth call needs each member that has made fewer. A ring of such needs can never open,
-however old its entries are: each of its ranks had to return before the one behind it could. A
-member with no count may have destroyed the group, so nobody is taken to need it. A message's route
-counts as a group, and its steps as the calls.
+A rank is *stuck* if it has long waited for a call, and has no other thread, future or signal's
+handler that could make one. It then puts in the store how many calls it has made in each group. A
+rank that is stuck in a group's nth call needs each member that has made fewer. A ring of such needs
+can never open, however old its entries are: each of its ranks had to return before the one behind
+it could. A member with no count may have destroyed the group, so nobody is taken to need it. A
+message's route counts as a group, and its steps as the calls.
 """
 
 from __future__ import annotations
@@ -22,7 +22,7 @@ import msgspec
 import torch.distributed as dist
 
 from timeweave.client.hazards import own_calls
-from timeweave.client.stuck import HARMLESS, MOST_MEMBERS, OWN, STUCK_S, module_of
+from timeweave.client.stuck import HARMLESS, MOST_MEMBERS, OWN, STUCK_S, has_handler, module_of
 from timeweave.client.torch.order import open_calls
 from timeweave.client.torch.runner import Runner
 from timeweave.client.torch.work import FUTURE_THREAD, Work
@@ -158,8 +158,9 @@ def _name(runner: Runner) -> str:
 
 
 def _is_alone() -> bool:
-    """Whether the program has only its main thread, no running callback and no open future."""
-    if own_calls().running_callbacks or any(work.has_future for work in open_calls().values()):
+    """Whether nothing but the program's main thread could make a call."""
+    has_future = any(work.has_future for work in open_calls().values())
+    if has_future or own_calls().running_callbacks or has_handler():
         return False
     return all(it is threading.main_thread() or _is_harmless(it) for it in threading.enumerate())
 
