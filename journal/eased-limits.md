@@ -32,7 +32,7 @@ S is `silence_s`. Several arguments use one fact: until a host is heard again, a
 | L17 | f2150a4a | The guarantees hold except for the known issues | Open | Every test in the README's known issues. The sentence goes with the last of them |
 | L18 | ce49b340 | After a loss, a part of the old schedule runs unverified | Restored | Each host verifies its part: `test_survivors_never_run_a_part_that_fails_its_check` |
 | L19 | a9b4ba4b | With no controller, a submitted job's first short call of a kind is labelled after 1 s, and so is a call that has outgrown its schedule | Impossible | Both calls run, and are exact. Their own schedules are with the controllers, or unplanned. So they can wait, or run on another schedule, which must be labelled. Dropping the label would break the promise on fallbacks |
-| L20 | b5267f0a | A job that has reformed since a backup cannot reform after its restore | Impossible for a part of the job, else open | The silent ranks may have gone on in a generation that the backup lacks, so letting the rest go on could run the job twice. If every rank comes, that cannot be so: `test_a_job_that_has_reformed_since_the_backup_reforms_with_every_rank` |
+| L20 | b5267f0a | A job that has reformed since a backup cannot reform after its restore | Impossible for a part of the job, else restored | The silent ranks may have gone on in a generation that the backup lacks, so letting the rest go on could run the job twice. If every rank comes, that cannot be so: `test_a_job_that_has_reformed_since_the_backup_reforms_with_every_rank` |
 | L21 | b5594f3f | Delete `origin` after every rollback | Restored, but for one case | Nothing is deleted now: `tests/control/test_snapshots.py`. Open: `test_a_launch_goes_on_once_though_its_hosts_caches_are_rolled_back_too` |
 | L22 | 74fe8a15 | A restore empties every `--data`, and not only the others' | No loss | The last folder was always to be replaced by the backup. The old words let a copy mix with a crash's files |
 | L23 | 8df83e2f | A lone controller cannot tell a foreign or old store. Revoke again after a restore. Growing voids grants | Partly restored; impossible; no loss | A foreign store is refused, unless 0.5.0 wrote it and so left no mark: `test_a_lone_controller_takes_another_clusters_data_only_if_told_to`. An old store of its own has the same bytes as a backup, which it must take. Revocations outlast a restore, except in `test_a_revocation_outlasts_the_loss_of_every_reason_to_wait_for_its_host`. Growing had always made a new secret |

@@ -27,7 +27,6 @@ def test_a_restart_does_not_start_a_short_limit_on_silence_again():
         assert [error.ranks for error in errors] == [(3,)] * 3
 
 
-@still_open("the controllers make no record from what the members say")
 def test_a_job_that_has_reformed_since_the_backup_reforms_with_every_rank():
     def work(group):
         for _ in range(2):

@@ -1,5 +1,6 @@
 """A restore takes a group's record back to before a reform."""
 
+import numpy as np
 import pytest
 
 import timeweave
@@ -178,3 +179,56 @@ def test_all_members_may_reform_at_once_after_a_restore():
         stage.kernel.run(4.9)
         restore(stage.cluster, dict(stage.cluster.entries))
         assert stage.results(programs, within_s=5) == [(0, 1, 2, 3)] * 4
+
+
+@pytest.mark.parametrize("was_resumed", [False, True], ids=["reformed", "resumed"])
+def test_steps_and_subgroups_go_on_from_a_generation_that_the_backup_lacks(was_resumed):
+    def work(group):
+        seen = []
+        for turn in range(3):
+            stage.sleep(10)
+            if turn or not was_resumed:
+                group.reform()
+            total = np.ones(1)
+            seen.append((group.generation, group.barrier().step))
+            with group.subgroup(range(3)) as subgroup:
+                subgroup.all_reduce(total, total)
+            assert total == 3
+        return seen
+
+    with staged(3) as stage:
+        programs = stage.launch(work, range(3))
+        stage.kernel.run(3)
+        backup = dict(stage.cluster.entries)
+        if was_resumed:
+            stage.cluster.restart_agent("h1", away_s=1)
+        stage.kernel.run(12)
+        restore(stage.cluster, backup)
+        seen, *others = stage.results(programs)
+        assert others == [seen] * 2
+        assert all(list(numbers) == sorted(set(numbers)) for numbers in zip(*seen, strict=True))
+
+
+@pytest.mark.parametrize("is_back", [False, True], ids=["silent", "left out"])
+def test_no_part_of_a_launch_goes_on_from_such_a_generation(is_back):
+    """Ranks 0 and 1 have gone on again without the others, who ask from the generation before."""
+
+    def work(group):
+        stage.sleep(5)
+        group.reform()
+        stage.sleep(5)
+        group.arrival_timeout_s = 10
+        if group.rank < 2:
+            assert group.reform().members == (0, 1)
+        stage.sleep(due_s - stage.kernel.now() + 500 * (group.rank < 2 and not is_back))
+        with pytest.raises(CollectiveError, match="no record of this group"):
+            group.reform()
+        return True
+
+    with staged(4) as stage:
+        due_s, programs = stage.kernel.now() + 80, stage.launch(work, range(4))
+        stage.kernel.run(2)
+        backup = dict(stage.cluster.entries)
+        stage.kernel.run(60)
+        restore(stage.cluster, backup)
+        assert stage.results(programs[2 * (not is_back) :]) == [True] * (2 + 2 * is_back)

@@ -531,6 +531,10 @@ class Rendezvous:
         generation = record.membership.generation if record else -1
         later = (each.join for each in others if each.join.generation > generation)
         is_behind = any(not (record and record.has_outlived(join)) for join in later)
+        if record and is_behind and record.epoch != await self._epoch():
+            newer = restores.caught_up(record, [each.join for each in arrivals])
+            if newer and await self._write(group, meeting, newer):
+                return
         if is_behind or (record and self._attendance.contradicts(record, came)):
             # Another leader has decided since the record was read, or the record was lost.
             await self._load(group, meeting)

@@ -9,6 +9,8 @@ a new *epoch* of the store, and a launch's record is *current* only if it bears 
    Only the subgroups of its later generations are current.
 3. Until then its groups reform or resume only with every member, and not under `run`, whose members
    cannot know whether replacements have gone on without them.
+4. A launch that has gone on since, outside `run`, reforms if all the ranks that it began with come
+   from one generation. None of them can then be in a later one.
 """
 
 from __future__ import annotations
@@ -56,6 +58,25 @@ def objection(record: Record, joins: Sequence[Join]) -> Wait | None:
         f"the controllers were restored from a backup, and {who} may have gone on since it was "
         "made: start a new launch"
     )
+
+
+def caught_up(record: Record, joins: Sequence[Join]) -> Record | None:
+    """Rule 4: the record of that generation. It has the same members, and is owed no verdict.
+
+    One on a subgroup's step may have been lost, so nobody may be asking for that.
+    """
+    old, generations = record.membership, {join.generation for join in joins}
+    everybody = set(range(record.launch_size))
+    if len(generations) != 1 or not everybody == ranks_of(joins) == ranks_of(old.members):
+        return None
+    for join in joins:
+        is_under_run = join.admit or join.spares or join.custody
+        if is_under_run or join.resuming or join.questions or join.launch != old.launch:
+            return None
+    if (generation := generations.pop()) <= old.generation:
+        return None
+    membership = replace(old, generation=generation)
+    return replace(record, membership=membership, tickets=frozenset(), resumed=0)
 
 
 async def is_confirmed(whole: Record, sightings: Sightings, archive: Archive) -> bool:
