@@ -12,7 +12,7 @@ Refusing every checkpoint of an earlier run would need no look. It would also en
 
 **Cost.** Two looks for each such run, of up to 262,144 values and 1 GiB. A harmless change, such as clearing a list of losses, also outdates earlier checkpoints.
 
-**Open.** Files, and the private fields of an installed package's objects, are not seen.
+**Open.** Files, and the private fields of an installed package's objects, are not seen. No look can see all that a step reads, such as a database. Comparing the state's digest once the steps have been made again would show any change, but would also refuse every program whose steps draw random numbers or sum floats in any order.
 
 **Test.** `test_a_change_inside_an_object_is_not_skipped_by_an_earlier_runs_checkpoint` in `tests/client/simulation/test_between_runs.py`, and `tests/client/test_likeness.py`.
 

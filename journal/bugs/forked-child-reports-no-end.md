@@ -8,6 +8,6 @@ Found by a tester, a model that had written none of the code.
 
 **Fix.** A child also reports it through a finalizer of `multiprocessing`, unless an exception or a failing `sys.exit` is ending it. That was run on Python 3.11. A later one may have handled the exception by then.
 
-**Open.** A main process that calls `sys.exit(1)` after a run counts as finished, since `atexit` gives no status. A model found that by reading.
+A main process's `sys.exit(1)` needed [a later fix](exit-status-taken-for-finished.md).
 
 **Test.** `tests/client/test_resting.py` shows both.

@@ -3,7 +3,7 @@
 import subprocess
 import sys
 
-import pytest
+from tests.client.ranks import succeed
 
 PROGRAM = """
 import multiprocessing, sys, time
@@ -30,6 +30,19 @@ for end in "returns", "raises", "resumes", "exits", "fails":
     child.start()
     child.join()
 """
+ENDINGS = {"fails": "sys.exit(1)", "raises": "raise LookupError", "exits": "sys.exit(0)"}
+ENDED, LOST, FAILED = 10, 11, 12
+AFTER_A_RUN = """
+import sys, timeweave
+
+given = {where} | dict(host="h" + sys.argv[1], ranks=[int(sys.argv[1])], spares=1)
+try:
+    timeweave.run(timeweave.State(), lambda *_: None, lambda *_: None, 20, **given)
+except timeweave.TimeweaveError as error:
+    kinds = timeweave.JobEnded, timeweave.StateError, timeweave.CollectiveError
+    sys.exit(10 + [isinstance(error, kind) for kind in kinds].index(True))
+{ending}
+"""
 
 
 def told_by(main):
@@ -37,11 +50,27 @@ def told_by(main):
     return subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout.splitlines()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a handler of atexit is not given the exit status"
-)
-def test_a_program_that_exits_with_1_after_a_run_does_not_say_that_it_has_finished():
-    assert not told_by("train('fails')")
+def codes_of(bed, ranks, ending):
+    """The launch has three ranks, of which the last is a spare."""
+    where = {"state_dir": str(bed.folder), "size": 3, "launch": ending, "launch_id": "id"}
+    program = AFTER_A_RUN.format(where=where, ending=ENDINGS[ending])
+    children = [subprocess.Popen([sys.executable, "-c", program, str(rank)]) for rank in ranks]
+    try:
+        return [child.wait(120) for child in children]
+    finally:
+        for child in children:
+            child.kill()
+
+
+def test_a_program_that_exits_with_1_after_a_run_does_not_say_that_it_has_finished(bed):
+    def codes(ending):
+        return codes_of(bed, [0, 1, 2], ending) + codes_of(bed, [1], ending)
+
+    assert dict(zip(ENDINGS, succeed(codes, ENDINGS), strict=True)) == {
+        "fails": [1, 1, FAILED, LOST],
+        "raises": [1, 1, FAILED, LOST],
+        "exits": [0, 0, ENDED, ENDED],
+    }
 
 
 def test_a_forked_child_tells_that_its_program_has_finished():

@@ -377,6 +377,9 @@ class Connection:
                 if not message.resumable:
                     self.departed = True
                     self._let_go()
+            case ipc.Exit():
+                if message.status and self._request:
+                    self._report_failure(self._request)
             case ipc.LastWords():
                 self._last_words = message
             case ipc.EndMessages():
@@ -396,6 +399,11 @@ class Connection:
                 self._node.alarms.give(message.scopes, message.rank, cause, message.age_s)
             case _:
                 raise InputError(f"{type(message).__name__} came out of turn")
+
+    def _report_failure(self, sign: Join) -> None:
+        launch = sign.group.removesuffix(RESTING)
+        notice = replace(sign, group=launch, ends=sign.generation, departure=Departure.EXITED)
+        self._door.ask(notice, lambda _: None)
 
     def _take_piece(self, piece: ipc.Piece) -> None:
         del self._pieces[piece.offset :]  # an interrupted client starts again

@@ -13,6 +13,7 @@ from multiprocessing.util import Finalize
 
 from msgspec.structs import replace
 
+from timeweave.agent import ipc
 from timeweave.client.agent_socket import AgentSocket
 from timeweave.client.channel import SIGN_DELAY_S
 from timeweave.client.environment import Identity
@@ -30,8 +31,8 @@ class Rest:
     """Its agent says so, and spares then wait for a further run. `place` is that of the last."""
 
     def __init__(self, identity: Identity, place: Join, has_ended: bool) -> None:
-        """`has_ended` is whether that run made its last step."""
-        self._has_ended, self._pid = has_ended, os.getpid()
+        """`has_ended` is whether that run made its last step, and no other has been called."""
+        self.has_ended, self._pid = has_ended, os.getpid()
         self._identity, self._place = identity, replace(place, custody=None)
         self._agent: AgentSocket | None = None
         self._finalizer: Finalize | None = None
@@ -71,12 +72,17 @@ class Rest:
             self._tell(replace(self._place, orphaned=True, incarnation=agent.incarnation))
 
     def _exit(self) -> None:
-        """Only this shows that the program had no further run."""
+        """Only this shows that the program had no further run, unless its exit status denies it."""
         self._unregister()
         error = sys.exception()
         is_raising = bool(error.code) if isinstance(error, SystemExit) else error is not None
-        has_failed = is_raising or hasattr(sys, "last_value") or os.getpid() != self._pid
-        if self._has_ended and not has_failed:
+        if not self.has_ended or os.getpid() != self._pid:
+            return
+        if (agent := self._agent) and is_raising:  # in a forked child, which skips C's handlers too
+            agent.offer(ipc.Exit(1))
+        elif agent:
+            agent.send_exit_status()
+        if not (is_raising or hasattr(sys, "last_value")):
             notice = replace(self._place, ends=self._place.generation, departure=Departure.FINISHED)
             self._tell(notice, EXIT_S if self._agent else LONE_EXIT_S)
 

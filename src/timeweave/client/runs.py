@@ -34,7 +34,7 @@ from timeweave.client import loop as loops
 from timeweave.client.bystanders import Bystanders
 from timeweave.client.environment import Identity
 from timeweave.client.group import Group, connect
-from timeweave.client.idle import Idle, Overtaken, longest_rest_s
+from timeweave.client.idle import Deserted, Idle, Overtaken, longest_rest_s
 from timeweave.client.joining import Joiner
 from timeweave.client.loop import Loop, Update
 from timeweave.client.recovery import Keeper, Restore, digest_of
@@ -50,7 +50,7 @@ from timeweave.errors import (
 )
 from timeweave.model.custody import NOT_HELD, Stop
 from timeweave.model.membership import Departure
-from timeweave.remote.rendezvous import POLL_S, Join
+from timeweave.remote.rendezvous import POLL_S, Answer, Join
 
 ASK_EVERY_S = 0.5
 UNSEEN_S = 3.0  # in which an agent tells the controllers of a rank that rests
@@ -60,6 +60,8 @@ DOUBTFUL = (
     "this process and the job left run() at step {}, by exceptions of different classes, so it "
     "cannot tell whether this call repeats that run or begins the next: start it again"
 )
+FAILED = "the job has ended in an error: a rank's program failed after run() had returned"
+LOST = "the job's ranks were lost after a run(), and nothing shows whether it had finished"
 RESTARTED = (
     "every rank has gone since an earlier run() ended, so the job's state is lost, "
     "and nothing shows whether it had finished: if not, start it with a new launch id"
@@ -116,7 +118,7 @@ def run(
         return course.enter(identity, first, state, code, last, min_size, rejoin_timeout_s)
 
     def take_part() -> None:
-        loop, has_ended = None, False
+        loop, has_ended, has_failed = None, False, False
         try:
             with ExitStack() as stack:
                 group = stack.enter_context(connect(_join=join, **keywords))
@@ -130,12 +132,18 @@ def run(
                 if keeper.is_behind:
                     course.keep_place()
                     stack.pop_all()
+        except TimeweaveError:
+            has_failed = True
+            raise
         finally:
             if course:
                 course.leave()
             if loop:
                 loop.undo()
                 keeper.rest()
+            if course and not has_failed:  # first, since a look at the arrays and code can be long
+                course.rest(has_ended)
+            if loop:
                 keeper.note_arrays(as_compared=has_ended, has_restore=bool(restore))
 
     def follow(course: Course) -> None:
@@ -251,7 +259,7 @@ class Course:
         """A process that is a whole launch has nobody to go on with, and needs none kept."""
         stem, courses = first.group.rpartition(":")[0], own_courses()
         key = identity.state.path, stem, first.launch_id, first.ranks, identity.size, first.spares
-        for other in list(courses.values()):
+        for other in [it for it in list(courses.values()) if it._key != key]:
             if (other.first.host, other.first.ranks) == (first.host, first.ranks):
                 other._stop_resting()
         course = cls(key, identity, first)
@@ -280,6 +288,8 @@ class Course:
             self._is_behind = False
 
     def note_call(self, state: State) -> None:
+        if self._resting:
+            self._resting.has_ended = False
         self._bystanders.note_call(state, self.run + (self._raised_at is not None))
 
     def keep_place(self) -> None:
@@ -336,6 +346,7 @@ class Course:
             custody = replace(custody, is_pinned=self._bystanders.hold_up_a_drain(state))
             return replace(asked, custody=custody)
 
+        self._stop_resting()
         try:
             idle = self._idle = Idle(request, timeout_s, is_behind=self._is_behind)
             self._group = loops.enter(identity, request, timeout_s, idle, ask, self._note_joiner)
@@ -391,9 +402,7 @@ class Course:
 
     def finish(self, has_taken_part: bool) -> None:
         self.run += 1
-        if has_taken_part:
-            self._rest(has_ended=True)
-        else:
+        if not has_taken_part:
             for keeper in self._keepers:
                 keeper.is_stale = True
 
@@ -401,7 +410,6 @@ class Course:
         if self._place.generation >= 0:
             self._raised_at, self.stops[self.run] = steps, Stop(step, _named(type(error)))
             self._has_failed = _comes_of_a_call(error)
-            self._rest()
 
     def miss_the_end(self) -> None:
         """If the program goes on to another run, so may the job."""
@@ -416,6 +424,7 @@ class Course:
             return self._present
         joiner, question = Joiner(self._identity), replace(self._place, asks_run=True)
         start_s = answered_s = seen_s = time.monotonic()
+        told = Answer()
         with closing(joiner):
             while True:
                 answer, now_s = joiner.ask_once(question, POLL_S), time.monotonic()
@@ -435,17 +444,23 @@ class Course:
                     return answer.run
                 if answer.restarted and not (answer.resting or self.first.is_spare):
                     raise StateError(RESTARTED) from None
-                answered_s = now_s if answer.noted else answered_s
+                if answer.noted:
+                    told, answered_s = answer, now_s
                 seen_s = now_s if answer.resting or not answer.noted else seen_s
                 rest_s = longest_rest_s(self._place, self.run, timeout_s)
                 if now_s > min(seen_s + UNSEEN_S, answered_s + UNANSWERED_S, start_s + rest_s):
                     if answer.unfinished and self._is_late:
                         raise StateError(RESTARTED) from None
-                    return None
+                    if told.failed:
+                        raise Deserted(FAILED) from None
+                    if not told.is_host_lost:
+                        return None
+                    if now_s > seen_s + timeout_s:
+                        raise Deserted(LOST) from None
                 time.sleep(ASK_EVERY_S)
 
-    def _rest(self, has_ended: bool = False) -> None:
-        if not self._is_alone:
+    def rest(self, has_ended: bool) -> None:
+        if self._place.generation >= 0 and not (self._is_alone or self._is_behind or self._resting):
             self._resting = Rest(self._identity, self._place, has_ended)
 
     def _stop_resting(self) -> None:

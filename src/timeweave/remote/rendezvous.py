@@ -131,7 +131,8 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     first_hosts: tuple[str, ...] = ()  # of `first_members`
     unused: tuple[int, ...] | None = ()  # the keys of its subgroups with no step; None if too many
     awaited: tuple[Awaited, ...] = ()  # in a sign of life
-    departure: Departure = Departure.NONE  # if `failure` is only that a rank has gone
+    # If `failure` is only that a rank has gone. With `ends`, its program has finished, or failed.
+    departure: Departure = Departure.NONE
     subgroups: tuple[SubgroupProgress, ...] = ()
     questions: tuple[Question, ...] = ()
     stranded: bool = False  # its agent is silent or long away, so no resumption waits for this
@@ -140,7 +141,7 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     inquiry: tuple[int, ...] = ()  # its agents, if it only asks whether one stopped in order
     launch_id: str = ""  # that its process was given, without which it replaces nobody
     peeks: bool = False  # it only asks whether a replacement waits
-    ends: int | None = None  # it only says that its launch finished, in this generation
+    ends: int | None = None  # it only says that its run ended in this generation. See `departure`
     silence_s: Silence = SILENCE_S  # a generation takes the longest that its ranks ask for
     lost_call: bool = False  # it has made one that does not count
     frozen: tuple[int, ...] = ()  # the rank ids that its agent blamed, on hosts that are well
@@ -221,6 +222,8 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     begins_run: bool = False  # the admission is to a later run's first generation
     restarted: bool = False  # since its run ended, every member's process has been started again
     unfinished: bool = False  # no member is known to live, or to have reached its program's end
+    failed: bool = False  # none lives, and the program of one has failed since the run ended
+    is_host_lost: bool = False  # it is `unfinished`, and a member's agent is silent or new
     resting: bool = False  # some members are alive between two runs
     floor: Number = NOT_HELD  # in an admission, these two as in `Custody`
     first_step: int = 0

@@ -324,6 +324,7 @@ def simulated(seed: object, hosts: int):
             without_blocking(agent_socket.AgentSocket),
             without_blocking(agent_socket.RelaySocket),
             (agent_socket.AgentSocket, "_spin", lambda _: False),
+            (agent_socket, "send_at_exit", lambda _: None),
             (agent_socket, "own_pulse", cluster.own_pulse),
             (clients, "Pulse", SimpleNamespace(of=cluster.pulse_of)),
             (agent_socket, "own_beacon", cluster.own_pulse),

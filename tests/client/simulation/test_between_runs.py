@@ -216,6 +216,23 @@ def test_none_of_them_is_told_that_it_has_finished_if_they_return_in_turn(die_to
         assert all(isinstance(end, StateError) for end in job.ends()[:3])
 
 
+def test_a_spare_is_not_told_of_an_end_if_every_member_dies_between_two_runs():
+    with staged(4) as stage:
+        (job := Job(stage, changing(nothing))).reach(10)
+        job.kill(0, 1, 2)
+        assert isinstance(end := job.ends()[0], CollectiveError) and "were lost" in str(end)
+
+
+def test_nor_if_they_all_pause_there():
+    with staged(4) as stage:
+        (job := Job(stage, SETS_A_RATE)).reach(10)
+        for rank in range(3):
+            job.pause(rank, 14)
+        job.reach(12)
+        job.kill(1)
+        assert job.shards() == [2010] * 3
+
+
 @UNPROVEN
 def test_a_random_story_of_short_runs_makes_every_change_once():
     refusals = []

@@ -36,3 +36,20 @@ def test_a_spare_outlasts_the_absence_of_all_ranks(kind, for_s):
         job.run(for_s)
         job.make_steps(3)
         assert not any(rank.end for rank in job.ranks)
+
+
+@pytest.mark.parametrize("per_host", [1, 2])
+@pytest.mark.parametrize(("hosts", "move"), [(2, "kill"), (2, "drain"), (1, "drain")])
+def test_a_job_goes_on_if_all_members_restart_after_a_spare_has_taken_a_rank(hosts, move, per_host):
+    with sharded(hosts=hosts, per_host=per_host, parts=("own",)) as job:
+        strike(job, move, "h0")
+        assert job.run(30, lambda: "h0" not in job.present)
+        job.make_steps(2)
+        if move == "drain":
+            strike(job, "kill", "h0")
+        job.may_load = True
+        for host in job.present:
+            strike(job, "kill", host, 2)
+        job.run(2)
+        job.make_steps(3, within_s=30)
+        assert job.loads

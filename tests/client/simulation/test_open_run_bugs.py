@@ -39,11 +39,12 @@ def test_a_hidden_change_is_not_skipped_by_an_earlier_runs_checkpoint(where, tmp
         assert Saving(stage, program).outcome(12) in ({"refused"}, {230})
 
 
-@still_open("to a spare, that looks like the job's end")
-def test_a_spare_is_not_told_of_an_end_if_every_member_dies_between_two_runs():
+@still_open("a kill looks like `os._exit`, with which a program may end well")
+def test_a_spare_is_not_told_of_an_end_if_every_member_is_killed_between_two_runs():
     with staged(4) as stage:
         (job := Job(stage, changing(nothing))).reach(10)
-        job.kill(0, 1, 2)
+        for rank in range(3):
+            job.scripts.pop(rank).die()
         assert not isinstance(job.ends()[0], JobEnded)
 
 

@@ -10,6 +10,7 @@ import timeweave
 from tests.client.simulation.programs import Script, keywords, staged
 from timeweave import JobEnded, State
 from timeweave.agent import relay
+from timeweave.client import recovery
 from timeweave.remote.rendezvous import Join
 
 STEPS, STEP_S, AMOUNTS = 16, 0.5, (10, 1000, 100_000)
@@ -148,6 +149,15 @@ def test_a_lost_state_is_not_made_again_by_another_phases_code():
         for rank in 3, 1:
             stage.kill(rank, scripts.pop(rank))
         assert all("an earlier run() had another" in str(end) for end in stage.results(scripts))
+
+
+def test_a_spare_stays_while_the_members_are_slow_to_look_at_their_code(monkeypatch):
+    monkeypatch.setattr(recovery, "contents", lambda _: stage.sleep(9) or [1])
+    with staged(4) as stage:
+        job = Phases(stage, "sharded", spares=1, restore=lambda _: None)
+        job.reach(STEPS + 2)
+        job.kill(1)
+        assert job.results() == [TOTAL] * 3
 
 
 def require_to_go_on(script):

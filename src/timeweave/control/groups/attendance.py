@@ -200,6 +200,15 @@ class Attendance:
             self._sightings.awaiting_reform(group, self._sightings.seen_in(group), SIGN_LIFE_S)
         )
 
+    def has_lost_a_host(self, record: Record) -> bool:
+        """Whether some member's agent is silent or new, so that none can say how it has fared."""
+        old = record.membership
+        return any(
+            self._sightings.holdings(each.host, old.group) is None
+            or not self._deaths.is_latest(each.host, each.incarnation)
+            for each in old.members
+        )
+
     def have_restarted(self, record: Record, asker: Join) -> bool:
         """Whether new processes have now asked for the next run in place of all its members."""
         old = record.membership

@@ -101,7 +101,7 @@ class Deaths:
 
         If a failed call shows that it `is_missed`, only ranks that live on are worth that time.
         """
-        is_last = self._latest.get(host, (None,))[0] == incarnation
+        is_last = self.is_latest(host, incarnation)
         for_s = ORPHANS_S if is_missed and incarnation not in self._outlived else GRACE_S
         return is_last and incarnation not in self._orderly and self.has_ended(incarnation, for_s)
 
@@ -123,6 +123,9 @@ class Deaths:
         if time.monotonic() > since_s + SURVIVORS_S:
             incarnation = latest
         return incarnation in self._heard and incarnation not in self._orderly
+
+    def is_latest(self, host: str, incarnation: int) -> bool:
+        return self._latest.get(host, (None,))[0] == incarnation
 
     def has_stopped_in_order(self, incarnation: int) -> bool:
         return incarnation in self._orderly

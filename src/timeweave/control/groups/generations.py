@@ -39,7 +39,7 @@ import msgspec
 from timeweave.control.groups.blame import Blame
 from timeweave.control.groups.custody import Custodian, Stray, fits, newest
 from timeweave.control.groups.muster import Contacts
-from timeweave.control.groups.spares import Place, Spares, in_its_place, places_of
+from timeweave.control.groups.spares import Place, Spares, in_its_place, in_last_places, places_of
 from timeweave.control.groups.verdicts import Owed, settle_messages
 from timeweave.model.cause import Cause
 from timeweave.model.custody import NOT_HELD, Number, Stop, Write
@@ -101,6 +101,7 @@ class Record(msgspec.Struct, frozen=True):
     first_generation: int = 0  # of the present launch
     ended: int | None = None  # the generation in which its run finished, as its program counts
     is_finished: bool = False  # a member has since reached its program's end
+    has_failed: bool = False  # or one's program has since ended in an error
     earlier: dict[str, int | None] = {}  # `ended` for earlier launches, by id
     epoch: str = ""  # in which a launch's record is known to be current; see `restores`
     current_since: int = 0  # the first generation whose subgroups are current too
@@ -127,6 +128,12 @@ class Record(msgspec.Struct, frozen=True):
         idle = list(filter(self.may_admit, latest.values()))
         places = places_of(self.membership.members, self.vacant, self.launch_size) if idle else ()
         return Spares(places, idle, drained)
+
+    def restarted(self, joins: Iterable[Join]) -> list[Join]:
+        """Those of these that could go on with no member, if some hold what their hosts held."""
+        ranks = ((member.host, rank) for member in self.membership.members for rank in member.ranks)
+        held = {(host, self.origin_of(it)): it for host, it in ranks if it < self.launch_size}
+        return in_last_places(list(filter(self.may_admit, joins)), held)
 
     def is_own(self, join: Join) -> bool:
         """Whether it has been in the present launch, or shows its id."""
@@ -195,6 +202,7 @@ class Record(msgspec.Struct, frozen=True):
             run_generation=generation + 1,
             ended=None,
             is_finished=False,
+            has_failed=False,
             floor=NOT_HELD,  # since it may have another state, of which its members will tell
             strays=(),
             starts=frozenset(),
@@ -278,10 +286,14 @@ def decide(
             outsiders.append(join)
     members = _latest(members)
     if record is None or not members:
-        outsiders = [join for join in outsiders if not join.is_spare]
-        if all(join.spares and join.generation >= 0 for join in outsiders):
-            outsiders = []
-        return _launch(record, outsiders, bool(alive), may_be_running, gave_up)
+        as_launched = [join for join in outsiders if not join.is_spare]
+        if all(join.spares and join.generation >= 0 for join in as_launched):
+            as_launched = []
+        outcome = _launch(record, as_launched, bool(alive), may_be_running, gave_up)
+        if record and isinstance(outcome, Wait) and (again := record.restarted(outsiders)):
+            other = _launch(record, again, bool(alive), may_be_running, gave_up)
+            return other if isinstance(other, Record) else outcome
+        return outcome
     if all(join.resuming for join in members):
         if missing := ranks_of(record.membership.members) - ranks_of(members):
             hosts = [m.host for m in record.membership.members if missing.intersection(m.ranks)]

@@ -400,12 +400,15 @@ class Rendezvous:
         first = next(iter(plain.arrivals.values()), None) if plain else None
         is_called = bool(first and first.join.launch_size == join.launch_size + join.spares)
         is_resting = self._attendance.is_resting(record)
+        is_unfinished = not is_resting and (record.has_failed or not record.is_finished)
         return Answer(
             noted=True,
             run=record.run,
             running=record.ended is None,
             resting=is_resting and not is_called,
-            unfinished=not (is_resting or record.is_finished),
+            unfinished=is_unfinished,
+            failed=is_unfinished and record.has_failed,
+            is_host_lost=is_unfinished and self._attendance.has_lost_a_host(record),
             restarted=self._attendance.have_restarted(record, join),
             is_opening=record.is_opening,
             stops=record.stops,
@@ -417,7 +420,9 @@ class Rendezvous:
             if not (record := meeting.record) or join.generation < 0 or not record.is_own(join):
                 return None
             told = record
-            if join.departure == Departure.FINISHED:
+            if join.departure == Departure.EXITED:
+                told = msgspec.structs.replace(record, has_failed=record.ended is not None)
+            elif join.departure == Departure.FINISHED:
                 told = msgspec.structs.replace(record, is_finished=record.ended is not None)
             elif record.ended is None:
                 told = msgspec.structs.replace(record, ended=join.ends)

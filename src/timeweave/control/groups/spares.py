@@ -12,12 +12,13 @@ A *place* is the ranks of one host. It moves to another host only whole, so rank
    take any place that nobody else can.
 7. A launch's only place has no other member to hand over the state. So its spares first join as
    *guests*, whose ranks follow the place's, and take it in the next reform.
+8. If no member is left, a process that was started again in one's stead may take its ranks.
 """
 
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from itertools import chain
 
 from msgspec.structs import replace
@@ -118,6 +119,17 @@ class Spares:
     @property
     def hosts(self) -> set[str]:
         return set(self._idle)
+
+
+def in_last_places(joins: Sequence[Join], held: Mapping[tuple[str, int], int]) -> list[Join]:
+    """Rule 8. `held` gives the members' ranks, by their host and the id they were launched as."""
+    seated = []
+    for join in (each for each in joins if each.spares and each.generation < 0):
+        if ranks := [held[key] for it in join.origins if (key := (join.host, it)) in held]:
+            seated.append(replace(join, ranks=tuple(ranks)))
+    tickets = {join.ticket for join in seated}
+    others = (join for join in joins if not (join.is_spare or join.ticket in tickets))
+    return seated and _without(others, {rank for join in seated for rank in join.ranks}) + seated
 
 
 def _as_guests(seated: Sequence[Join]) -> list[Join]:
