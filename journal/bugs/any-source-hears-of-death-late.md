@@ -6,4 +6,6 @@ A model found it among the [eased limits](../eased-limits.md). It is open. The e
 
 **Not built.** An exit handler could tell the agent that the exit is orderly. But a forked child of `multiprocessing` ends with `os._exit`, and so would count as killed and fail a healthy receive.
 
+The agent could read how the process ended in `/proc`, but only until its parent has reaped it, so the same death would fail a receive in some runs and not in others.
+
 **Test.** `test_a_receive_from_any_rank_hears_of_a_death_within_seconds` is expected to fail.

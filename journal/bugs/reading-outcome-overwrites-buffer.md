@@ -14,4 +14,8 @@ Its calls and bytes are the same as those of a program that has refilled the buf
 **Still open.** The same bytes, written between the error and the group's own reform, are overwritten if the call counts, as in 0.5.0. So they are before a parent's reform within the `except` block. `counted` is then true.
 Such a program cannot be told from the manual's loop, which needs the result. Read-only arrays miss other views, and page protection catches writes to a buffer's neighbours.
 
+**A try that was undone** marked the buffer at the error, and kept its input aside for the reform to put back. A refill then shows as a change, and the bug's test passed.
+Five others failed. A program that reads or updates its buffer before the reform, or never reforms, then works on the mark where the manual promises its input. For integers nothing shows that.
+So the buffer must hold the input, and writing the input again leaves no trace in it.
+
 **Tests.** `test_reading_an_outcome_writes_nothing`, the one before it and the three after it, in `tests/client/simulation/test_buffers.py`.

@@ -320,3 +320,27 @@ def test_a_failed_call_keeps_no_array_until_a_garbage_collection(where, call, en
             assert stage.results(stage.launch(work, range(2))) == [(1, 0)] * 2
     finally:
         gc.enable()
+
+
+def test_repeating_the_calls_that_failed_leaves_the_last_ones_result():
+    def work(group):
+        first, second = group.subgroup(range(3)), group.subgroup([0, 1])
+        out, failed = np.zeros(1), []
+        if second:
+            pending = first.start.all_reduce(out, np.ones(1))
+            try:
+                second.all_reduce(out, np.full(1, 10.0))
+            except CollectiveError:
+                failed.append(second)
+            error_of(pending.wait)
+        else:
+            first.abort()
+        for each in first, *failed:
+            each.reform()
+        first.all_reduce(out, np.ones(1))
+        for each in failed:
+            each.all_reduce(out, np.full(1, 10.0))
+        return out[0]
+
+    with staged(3) as stage:
+        assert stage.results(stage.launch(work, range(3))) == [20, 20, 3]
