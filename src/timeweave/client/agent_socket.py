@@ -266,7 +266,7 @@ class RelaySocket:
 
     def __init__(self, state: StateDir, host: str) -> None:
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
-        weakref.finalize(self, self._socket.close)
+        weakref.finalize(self, self._socket.close).atexit = False  # a thread may be using it
         self._frames, self._received = Frames(), deque[Frame]()
         _sockets.add(self._socket)
         self._connect(state, host)
