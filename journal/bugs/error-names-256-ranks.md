@@ -4,7 +4,7 @@ Found by a model, by reading.
 
 **Cause.** The root cut the list short, to keep its verdict small.
 
-**A fix, since undone.** The rest travel as compressed differences, and each agent spells them out for its ranks.
+**Fix.** The rest travel as compressed differences, and each agent spells them out for its ranks.
 
 **Test.** `test_an_error_names_every_late_rank_of_a_large_job_and_one_datagram_carries_them`.
 
@@ -12,6 +12,3 @@ Found by a model, by reading.
 
 **Left.** A rank that passes its error to another group still names 256. `test_an_error_that_is_passed_to_another_group_names_every_late_rank` is expected to fail.
 Packing those too was not tried: agents would have to unpack bytes that a program made, and not all who hear them spell them out.
-
-**Undone.** With it, `test_a_call_of_two_steps_finishes_or_fails_within_thirty_seconds_of_slowing[0.02-0.7]` reported after 85 s, which is worse than a short list.
-Probably the changed size of a datagram steered that history into the open bug of a port that all but stops late in a first step. Both tests here are expected to fail.

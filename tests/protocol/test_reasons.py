@@ -19,10 +19,6 @@ def test_every_rank_of_half_the_largest_launch_is_named_and_fits_in_an_answer():
     assert len(msgspec.msgpack.encode(answer)) <= ipc.MAX_ANSWER_BYTES
 
 
-CUT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a verdict lists 256 ranks")
-
-
-@CUT
 def test_an_error_names_every_late_rank_of_a_large_job_and_one_datagram_carries_them():
     members = tuple(Member(f"gpu{i}", 1, tuple(range(8 * i, 8 * i + 8))) for i in range(4096))
     late = tuple(rank for rank in range(32768) if rank % 8)
@@ -35,7 +31,7 @@ def test_an_error_names_every_late_rank_of_a_large_job_and_one_datagram_carries_
     assert len(msgspec.msgpack.encode(answer)) <= ipc.MAX_ANSWER_BYTES
 
 
-@CUT
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only agents pack the further ranks")
 def test_an_error_that_is_passed_to_another_group_names_every_late_rank():
     members = tuple(Member(f"gpu{i}", 1, (2 * i, 2 * i + 1)) for i in range(300))
     roster, late = Roster(Membership("j", "g", 0, members), "gpu0"), tuple(range(0, 600, 2))

@@ -25,13 +25,14 @@ def lost_hosts(verdict: Verdict) -> set[str]:
 def spelled_out(verdict: Verdict, roster: Roster, slow_links: Callable[[], list[str]]) -> Cause:
     """For the clients: each host's ranks, each rank's host, and the links that may be why."""
     cause, members = verdict.cause, roster.membership.members
-    named, ids = set(cause.hosts or verdict.blamed), set(cause.ranks)
+    ranks = cause.all_ranks()
+    named, ids = set(cause.hosts or verdict.blamed), set(ranks)
     culprits = [each for each in members if each.host in named or not ids.isdisjoint(each.ranks)]
-    ranks = cause.ranks or tuple(rank for each in culprits for rank in each.ranks)
+    ranks = ranks or tuple(rank for each in culprits for rank in each.ranks)
     hosts = tuple(each.host for each in culprits)
     hosts += tuple(sorted(named.difference(hosts)))  # of another group, whose failure is passed on
     links = tuple(slow_links()) if cause.kind in ("slow", "silent") else ()
-    return Cause(cause.kind, ranks, hosts, links[:MOST_NAMED])
+    return Cause(cause.kind, ranks, hosts, links[:MOST_NAMED], is_partial=bool(cause.further))
 
 
 def name_slow_links(links: list[str]) -> str:
@@ -63,4 +64,4 @@ def lost_ranks(
 
 def late_ranks(names: str, ids: Iterable[int], step: int, timeout_s: float) -> Verdict:
     reason = f"late: {names} did not call step {step} within {timeout_s:g} s of the other ranks"
-    return Verdict(reason, cause=Cause("late", tuple(ids)[:MOST_NAMED]))
+    return Verdict(reason, cause=Cause.of_ranks("late", tuple(ids)))

@@ -9,7 +9,7 @@ from statistics import median_low
 
 import msgspec
 
-from timeweave.model.cause import MOST_NAMED, Cause
+from timeweave.model.cause import Cause
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.messages import Absence, Orders, Reminder, Status, Summons, Table
@@ -244,8 +244,8 @@ class Roll:
             silence = self._context.carried.silence(silence, hosts, limits.ROOT_GIVES_UP_S)
         losses = [each for each in (silence, *self._gone.values(), *self._frozen(now)) if each]
         if (loss := worst(losses)) and loss.cause.ranks:  # a reform should wait for none of them
-            ids = sorted({rank for each in losses for rank in each.cause.ranks})[:MOST_NAMED]
-            return msgspec.structs.replace(loss, cause=Cause("silent", tuple(ids)))
+            ids = sorted({rank for each in losses for rank in each.cause.ranks})
+            return msgspec.structs.replace(loss, cause=Cause.of_ranks("silent", ids))
         return loss
 
     def _frozen(self, now: float) -> Iterator[Trouble | None]:
