@@ -4,6 +4,7 @@ Neither acknowledges a frame. But TCP backs off for many seconds, while datagram
 soon find room in the queue. So a host whose step is slow sends itself probes, out and back along
 the paths of its unanswered frames. A connection starves only if they return, and all late. If they
 are lost or return at once, or if only the small ones return, something else stops the frames.
+A full queue drops large packets too, so their loss counts only if as many bytes return in pieces.
 
 Resends and copies would keep a long queue full, and each dropped connection would lose what it had
 sent of a frame, so in a spared step the peer's frames are then left to TCP.
@@ -16,6 +17,8 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from heapq import nlargest
 from math import inf
+
+from msgspec.structs import replace
 
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Context
@@ -32,6 +35,7 @@ LARGE_GAP_S = 1.25  # the least between two large probes
 LARGE_SHARE = 0.25  # of a way's rate, that those of all hosts may take
 LOSS_S, LARGE_LOSS_S = 1.0, 3.0  # of deafness, that each probe in vain is evidence for
 LARGE_AFTER_S = 6.0  # they take much of a slow link, and most connections have their turn sooner
+PIECES_AFTER, PIECES_BACK = 3, 2  # large ones in vain, before those are sent; how many must return
 
 
 @dataclass
@@ -57,6 +61,12 @@ class _Deaf:
         self.queued_s = -inf  # when the latest returned, if it had met a long one
         self.has_room = False  # a small one has returned since the last large one left
         self.large_s = -inf  # when that was
+        self.in_pieces = 0  # that have returned since a large one last did
+
+    def cut_s(self, deaf_s: float, now: float) -> float:
+        is_for_size = self.in_pieces >= PIECES_BACK or now < self.prompt_s + limits.PAUSE_S
+        large_s = self.large.cut_s(deaf_s, now, LARGE_LOSS_S) if is_for_size else 0.0
+        return max(self.small.cut_s(deaf_s, now, LOSS_S), large_s)
 
 
 class Cuts:
@@ -80,8 +90,11 @@ class Cuts:
                 self._own.count += 1
             return
         deaf, due_s = self._deaf[probe.peer], probe.due_s
+        if probe.is_in_pieces:
+            deaf.in_pieces += due_s > deaf.large.since_s
+            return
         if probe.padding:
-            deaf.large = _Tries(max(deaf.large.since_s, due_s))
+            deaf.large, deaf.in_pieces = _Tries(max(deaf.large.since_s, due_s)), 0
             return
         deaf.queued_s = arrived_s if arrived_s > due_s + limits.QUEUED_S else -inf
         deaf.has_room = True
@@ -107,10 +120,7 @@ class Cuts:
             for peer in sorted(doubted | padded):
                 self._probe(step, peer, now, peer in padded, is_spared)
             self._next_s = max(self._next_s, now + 1.5 * limits.WATCH_S)  # every other look
-        cut_s = {
-            p: max(deaf[p].small.cut_s(s, now, LOSS_S), deaf[p].large.cut_s(s, now, LARGE_LOSS_S))
-            for p, s in deaf_s.items()
-        }
+        cut_s = {peer: deaf[peer].cut_s(for_s, now) for peer, for_s in deaf_s.items()}
         return {peer: for_s for peer, for_s in cut_s.items() if for_s}
 
     def spare_queues(self, now: float) -> None:
@@ -141,8 +151,11 @@ class Cuts:
             site.post_padded(way, probe)
             deaf.has_room, deaf.large_s = False, now
             deaf.large.count += 1
-            if now < deaf.prompt_s + limits.PAUSE_S and self._own.since_s == -inf:
-                self._probe_another()
+            if now < deaf.prompt_s + limits.PAUSE_S:
+                if self._own.since_s == -inf:
+                    self._probe_another()
+            elif deaf.large.count > PIECES_AFTER and deaf.in_pieces < PIECES_BACK:
+                site.post(way, replace(probe, padding=bytes(fabric.mtu), is_in_pieces=True))
 
     def _probe_another(self) -> None:
         site, roster, count = self._context.site, self._context.roster, self._own.count

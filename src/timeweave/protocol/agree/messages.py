@@ -175,6 +175,7 @@ class Probe(Datagram, tag=31):
     peer: int  # its position
     due_s: float  # back, if it meets no queue
     padding: bytes = b""
+    is_in_pieces: bool = False  # it has a full packet's bytes, but travels as small ones
 
 
 class Summons(Datagram, tag=5):
