@@ -97,7 +97,6 @@ def test_the_end_of_the_healthy_traffic_is_no_second_fault():
     assert all(after_s < 30 for after_s, _ in behind_a_slow_sender()[1])
 
 
-@SPARED
 def test_a_step_behind_a_slow_sender_ends_by_its_limit():
     assert behind_a_slow_sender()[0] < step_limit_s(6) + 30
 

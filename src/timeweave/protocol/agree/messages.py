@@ -64,6 +64,7 @@ class Call(Datagram):
     due_bytes: int | None = None  # until it has begun
     age_s: float = 0.0  # since it began
     crowd: int = 1  # long steps, of any group, that share the host's links
+    owed: tuple[int, int] | None = None  # the bytes that it has yet to deliver, and of how many
 
     @property
     def received(self) -> float:

@@ -16,12 +16,12 @@ from math import inf
 from msgspec.structs import replace
 
 from timeweave.protocol.agree import limits
+from timeweave.protocol.agree.laggard import Laggard
 from timeweave.protocol.agree.round import Round, Stage
-from timeweave.protocol.agree.trickle import Trickle, is_slow, step_limit_s
+from timeweave.protocol.agree.trickle import WELL_RATIO, Trickle, is_slow, step_limit_s
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.trouble import SILENT, Trouble, unless_starving, worst
 
-WELL_RATIO = limits.STEP_LIMIT_RATIO / 2
 STANDSTILL = (
     f"one host after another gave no sign of life, for {limits.ROOT_GIVES_UP_S:.0f} s in all"
 )
@@ -44,6 +44,7 @@ class Pace:
         self._jammed_s = -inf  # the latest look that found a long queue
         self._busy_s = -inf  # the latest at which it moved well, and a queue explained silences
         self._trickle: Trickle | None = None  # once it moves
+        self._laggard: Laggard | None = None  # likewise
         self._trouble: Trouble | None = None
 
     def rerun(self, date_s: float, until_s: float, planned_s: float, troubled: bool) -> None:
@@ -147,6 +148,8 @@ class Pace:
         self._is_troubled = bool(self._trouble) or (
             self._is_troubled and not trickle.has_moved(limits.PAUSE_S, WELL_RATIO)
         )
+        self._laggard = self._laggard or Laggard(trickle.began_s, self.date_s)
+        trickling = worst([trickling, self._laggard.assess(step, now, hearing, planned_s)])
         if trickling and deafness:  # which says more
             trickling = replace(trickling, reason=deafness.reason, blamed=deafness.blamed)
         elif trickling:

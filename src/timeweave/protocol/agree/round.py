@@ -18,6 +18,8 @@ from timeweave.protocol.agree.reasons import name_slow_links, too_slow
 from timeweave.protocol.calls import VARYING_KEY, Roster, abridge, mismatch, signature_with_counts
 from timeweave.protocol.liveness import timing
 
+OWED_RATIO = 1.25  # allows for frames whose acknowledgements are on their way
+
 
 class Stage(Enum):
     CALLING, AUDITING, PLANNING, MOVING = range(4)
@@ -144,6 +146,24 @@ class Round:
         if not paid or any(call.due_bytes is None for call in self.calls.values()):
             return left  # a host's first word must not make it grow
         return left * (1 - sum(paid) / len(paid) / 2)
+
+    @property
+    def most_owed(self) -> float:
+        """What one host has yet to deliver, as a share of the most that any sends."""
+        owed = [call.owed for call in self.calls.values() if call.owed]
+        if not owed or any(call.due_bytes is None for call in self.calls.values()):
+            return 1.0
+        return max(left for left, _ in owed) / max(whole for _, whole in owed)
+
+    @property
+    def waits_for_a_sender(self) -> bool:
+        """One host owes far more than any other lacks, so it does not just starve at their port."""
+        owed = {i: call.owed[0] if call.owed else 0 for i, call in self.calls.items()}
+        sender = max(owed, key=owed.__getitem__)
+        others = (self.calls[i] for i in self._waiting if i != sender)
+        lacking = [(1 - call.received) * (call.due_bytes or 0) for call in others]
+        # If it owes far more than they all lack, only its news is old.
+        return OWED_RATIO * max(lacking, default=0) < owed[sender] < OWED_RATIO * sum(lacking)
 
     @property
     def weight(self) -> float:

@@ -16,6 +16,7 @@ from timeweave.protocol.liveness.peers import Peer
 
 MARGIN = 1.2  # of the least limit, since a step that would keep to it must not fail for a forecast
 SPARED_RATIO = 8  # a first step may have been spared for its last eighth, and the second is whole
+WELL_RATIO = limits.STEP_LIMIT_RATIO / 2
 STEADY_S = 6.0  # over which a rate shows how slow a step is
 
 Sample = tuple[float, float]  # a time, and the share of the step that was left

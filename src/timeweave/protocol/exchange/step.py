@@ -145,6 +145,13 @@ class Step:
         return (self.received, self._sending.paid_share()) if self._capped_s else self.received
 
     @property
+    def owed(self) -> tuple[int, int] | None:
+        """What it has yet to deliver, and of how much. By its timetable, which may have gaps."""
+        if self._sending.brief or self._capped_s or not self.sent_bytes:
+            return None
+        return round((1 - self._sending.paid_share()) * self.sent_bytes), self.sent_bytes
+
+    @property
     def received(self) -> float:
         """The share that has come of all that this host must receive.
 

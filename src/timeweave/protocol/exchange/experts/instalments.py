@@ -80,6 +80,11 @@ class Instalments:
         begun = zip(self._steps, self._shares, strict=False)
         return 1.0 if self.whole else sum(step.received * share for step, share in begun)
 
+    @property
+    def owed(self) -> tuple[int, int] | None:
+        """Unknown if it has several instalments, since `due_bytes` is only the first's."""
+        return self._steps[0].owed if len(self._shares) == 1 else None
+
     def confirm(self) -> None:
         for step in self._steps:
             step.confirm()

@@ -1,0 +1,34 @@
+"""Finds the one slow sender that will take a step past its limit, while the others hide it.
+
+Each host receives only a part from that sender, so what they have received looks well until the
+healthy senders are done. So the most that any host has yet to deliver gets a forecast of its own,
+and a date of its own: when that last shrank well. As with the step, it is too late SPARED_S later.
+"""
+
+from __future__ import annotations
+
+from timeweave.protocol.agree import limits
+from timeweave.protocol.agree.round import Round
+from timeweave.protocol.agree.trickle import WELL_RATIO, Trickle
+from timeweave.protocol.liveness.trouble import Trouble
+
+
+class Laggard:
+    def __init__(self, began_s: float, date_s: float) -> None:
+        self._trickle, self._date_s = Trickle(began_s), date_s
+        self._trouble: Trouble | None = None
+
+    def assess(
+        self, step: Round, now: float, hearing: tuple[float, bool], planned_s: float
+    ) -> Trouble | None:
+        trickle, was_troubled, self._trouble = self._trickle, self._trouble, None
+        trickle.note((now, step.most_owed), *hearing, planned_s, spared=False)
+        if trickle.has_moved(limits.HIDING_S, WELL_RATIO):
+            self._date_s = max(self._date_s, now - limits.HIDING_S)
+            return None
+        since_s, last_s = trickle.since_s, self._date_s + limits.SPARED_S
+        is_in_time = since_s < last_s - limits.LAST_SLOWNESS_S and (was_troubled or now < last_s)
+        if is_in_time and trickle.moved_s(since_s) >= limits.TRIAL_S and step.waits_for_a_sender:
+            due_s = min(max(since_s, self._date_s) + limits.TRICKLE_S, last_s)
+            self._trouble = Trouble(self._date_s, due_s - self._date_s, "")
+        return self._trouble
