@@ -9,7 +9,7 @@ from __future__ import annotations
 
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.round import Round
-from timeweave.protocol.agree.trickle import WELL_RATIO, Trickle
+from timeweave.protocol.agree.trickle import MARGIN, WELL_RATIO, Trickle
 from timeweave.protocol.liveness.trouble import Trouble
 
 
@@ -22,13 +22,15 @@ class Laggard:
         self, step: Round, now: float, hearing: tuple[float, bool], planned_s: float
     ) -> Trouble | None:
         trickle, was_troubled, self._trouble = self._trickle, self._trouble, None
-        trickle.note((now, step.most_owed), *hearing, planned_s, spared=False)
-        if trickle.has_moved(limits.HIDING_S, WELL_RATIO):
+        # It gets a little faster once the others are done.
+        trickle.note((now, step.most_owed), *hearing, MARGIN * planned_s, spared=False)
+        if trickle.has_moved(limits.HIDING_S, WELL_RATIO / MARGIN):
             self._date_s = max(self._date_s, now - limits.HIDING_S)
+            return None
+        if trickle.has_moved(limits.PAUSE_S, WELL_RATIO / MARGIN):  # its port may just have healed
             return None
         since_s, last_s = trickle.since_s, self._date_s + limits.SPARED_S
         is_in_time = since_s < last_s - limits.LAST_SLOWNESS_S and (was_troubled or now < last_s)
         if is_in_time and trickle.moved_s(since_s) >= limits.TRIAL_S and step.waits_for_a_sender:
-            due_s = min(max(since_s, self._date_s) + limits.TRICKLE_S, last_s)
-            self._trouble = Trouble(self._date_s, due_s - self._date_s, "")
+            self._trouble = Trouble(self._date_s, limits.SPARED_S, "")
         return self._trouble
