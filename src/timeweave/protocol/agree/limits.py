@@ -28,6 +28,7 @@ LAST_ROOM_S = 8.0  # a step with more to spare inside its limit is left to outla
 LAST_WORDS = 5  # times that a member tells others of that silence
 UNPROVEN_S = 0.5  # after a resumption: a silence that began by then may have begun before it
 HIDING_S = 8.0  # for which hosts on healthy links are taken to hide a slow one
+OWED_AFTER_S = 3.0  # into a step, from when hosts say what they have yet to deliver
 TRIAL_S = 8.0  # that a trouble gets at least, to show that it passes
 QUEUED_S = 1.5  # a round trip that shows a long queue, which then explains silences
 PAUSE_S = 2.0  # a host that has not been heard for so long may be paused

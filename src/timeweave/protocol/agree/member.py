@@ -630,7 +630,9 @@ class Member:
         if called and step:
             called.brief, called.planned_s, called.crowd = step.brief, step.planned_s, step.crowd
             called.due_bytes, called.age_s = step.due_bytes, now - self._begun_s
-            called.progress, called.owed = step.progress, step.owed
+            called.progress = step.progress
+            if called.age_s > limits.OWED_AFTER_S and (owed := step.owed):
+                called.progress = called.received, *owed
             called.load = Load(step.load, step.relayed_s) if with_load else None
         since_s = self.lookout.called_s
         return Status(

@@ -58,17 +58,31 @@ class Call(Datagram):
     brief: bool = False  # it runs to its end without the root's go-ahead
     planned_s: float = 0.0
     # In receiving its `due_bytes`; and if it sends under a ceiling, then in keeping its timetable.
-    progress: float | tuple[float, float] = 0.0
+    # Or, from OWED_AFTER_S, then the two of `owed`. A quick step has no use for those.
+    progress: float | tuple[float, ...] = 0.0
     uneven: bool = False  # it has counts or tokens, so no host alone can tell how long it takes
     load: Load | None = None  # if the root wants it
     due_bytes: int | None = None  # until it has begun
     age_s: float = 0.0  # since it began
     crowd: int = 1  # long steps, of any group, that share the host's links
-    owed: tuple[int, int] | None = None  # the bytes that it has yet to deliver, and of how many
 
     @property
     def received(self) -> float:
         return self.progress[0] if isinstance(self.progress, tuple) else self.progress
+
+    @property
+    def paid(self) -> tuple[float, ...]:
+        """The share of its timetable, if it sends under a ceiling."""
+        return self._further(1)
+
+    @property
+    def owed(self) -> tuple[float, ...]:
+        """The bytes that it has yet to deliver, and of how many, if it says."""
+        return self._further(2)
+
+    def _further(self, count: int) -> tuple[float, ...]:
+        further = self.progress[1:] if isinstance(self.progress, tuple) else ()
+        return further if len(further) == count else ()
 
 
 class Vote(Datagram, tag=0):

@@ -142,22 +142,28 @@ class Round:
     def left(self) -> float:
         """The share of the step, as the hosts last said. Waiting for a ceiling is progress too."""
         left = sum(max(1 - self.calls[i].received, 1e-6) for i in self._waiting) / len(self.calls)
-        paid = [it.progress[1] for it in self.calls.values() if isinstance(it.progress, tuple)]
+        paid = [share for call in self.calls.values() for share in call.paid]
         if not paid or any(call.due_bytes is None for call in self.calls.values()):
             return left  # a host's first word must not make it grow
         return left * (1 - sum(paid) / len(paid) / 2)
 
     @property
+    def _knows_debts(self) -> bool:
+        return all(call.age_s > limits.OWED_AFTER_S for call in self.calls.values())
+
+    @property
     def most_owed(self) -> float:
         """What one host has yet to deliver, as a share of the most that any sends."""
         owed = [call.owed for call in self.calls.values() if call.owed]
-        if not owed or any(call.due_bytes is None for call in self.calls.values()):
+        if not owed or not self._knows_debts:
             return 1.0
         return max(left for left, _ in owed) / max(whole for _, whole in owed)
 
     @property
     def waits_for_a_sender(self) -> bool:
         """One host owes far more than any other lacks, so it does not just starve at their port."""
+        if not self._knows_debts:
+            return False
         owed = {i: call.owed[0] if call.owed else 0 for i, call in self.calls.items()}
         sender = max(owed, key=owed.__getitem__)
         others = (self.calls[i] for i in self._waiting if i != sender)
