@@ -1,16 +1,21 @@
-# A step behind one slow sender fails late, or passes its limit (partly open)
+# A step behind one slow sender fails late, or passes its limit
 
 Found by a tester, a model that had written none of the code. A port fell to 2.4% as a call of 6 s began, and the error came after 46 to 66 s. Beside a restart it took 72 s.
 
 **Cause.** The root judges a step by what its hosts have received. The healthy senders slow down too, and in three traces on real agents they were done only after 28 to 44 s.
 So the step seemed set to finish, and was spared. [The rule for a second slowing](second-slowing-of-spared-step.md) then took the end of their traffic for a new fault.
 
-**Fix.** That rule is undone, so the step finishes.
+**First fix.** That rule was undone. The step then finished, after about twice its limit. To judge by the host that has received least did not help: at 26 s each had half of its bytes,
+as behind a harmless port at 8%.
 
-**Open.** It takes about twice its limit, where it should fail within 30 s. Our first guess was to judge by the host that has received least. But at 26 s each had half of its bytes,
-as behind a harmless port at 8%. The root would have to learn how much each host has sent.
+**Fix.** Each host also tells the root what it has yet to deliver, by its timetable. The largest such debt has a forecast and a date of its own (`agree/laggard.py`). It counts only while that host owes
+more than any other lacks, so a connection that starves at a slow receiver is not taken for a slow sender.
 
-**A try that is not in the code.** Each host told what it had yet to deliver, and the largest debt had a forecast and a date of its own. With a margin of 1.2 the test passed, and two simulated errors
-came after 25 s, not 63 and 78 s. Without it, steps at 0.85 of their limit failed. But two cases of `tests/simulation/test_one_deadline.py` failed, and the cause was not found.
+**A first try** had no margin. In 79 simulated slowings it newly failed three steps that ended at 0.83 to 0.88 of their limit, and two dips of 18 s. With a margin of 1.2, and no verdict while
+the sender moves well, those five pass. Two errors that came after 63 and 78 s come after 25 s.
 
-**Tests.** `test_the_end_of_the_healthy_traffic_is_no_second_fault`, and `test_a_step_behind_a_slow_sender_ends_by_its_limit`, which is expected to fail.
+**Cost.** One of those steps, which ended at 0.99 of its limit, now fails in time. A step that is set to pass its limit by under a fifth may still finish. A status has up to 19 more bytes.
+
+**Left.** A sender under `max_gbps`, or a call with tokens in several instalments, tells of no debt.
+
+**Tests.** `test_the_end_of_the_healthy_traffic_is_no_second_fault` and `test_a_step_behind_a_slow_sender_ends_by_its_limit`.
