@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.laggard import Laggard
 from timeweave.protocol.agree.round import Round, Stage
+from timeweave.protocol.agree.sequel import Sequel
 from timeweave.protocol.agree.trickle import WELL_RATIO, Trickle, is_slow, step_limit_s
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.trouble import SILENT, Trouble, unless_starving, worst
@@ -44,7 +45,8 @@ class Pace:
         self._jammed_s = -inf  # the latest look that found a long queue
         self._busy_s = -inf  # the latest at which it moved well, and a queue explained silences
         self._trickle: Trickle | None = None  # once it moves
-        self._laggard: Laggard | None = None  # likewise
+        self._laggard: Laggard | None = None  # these two likewise
+        self._sequel: Sequel | None = None
         self._trouble: Trouble | None = None
 
     def rerun(self, date_s: float, until_s: float, planned_s: float, troubled: bool) -> None:
@@ -87,6 +89,7 @@ class Pace:
         hearing: tuple[float, bool],
         deafness: Trouble | None,
         slow_links: list[str],
+        leads: bool,
     ) -> Trouble | None:
         """`hearing` is when every host last was heard, and whether a queue explains that."""
         if not self._trickle:
@@ -131,6 +134,8 @@ class Pace:
         trickling = None
         if trickle.moved_s(trickle.since_s) >= timing.WARN_S:
             trickling = Trouble(trickle.since_s, limits.TRICKLE_S, "")
+        self._sequel = self._sequel or Sequel(trickle.began_s)
+        ahead = self._sequel.assess(step, now, hearing, planned_s, self.date_s) if leads else None
         if is_well:
             self._trouble = None
         elif not self.is_spared:
@@ -143,6 +148,7 @@ class Pace:
                     self._in_time(trickling, limits.TRIAL_S),
                     self._in_time(deafness if is_deaf else None, limits.LAST_SLOWNESS_S),
                     self._from_the_start(step, now, trickle, planned_s),
+                    ahead,
                 ]
             )
         self._is_troubled = bool(self._trouble) or (

@@ -160,6 +160,22 @@ class Round:
         return max(left for left, _ in owed) / max(whole for _, whole in owed)
 
     @property
+    def most_left(self) -> tuple[float, float]:
+        """The most that a host has yet to receive or deliver, and of how much.
+
+        Both are shares of the most that any has in all. Under a ceiling, rates say nothing.
+        """
+        calls = self.calls.values()
+        if not self._knows_debts or any(call.paid for call in calls):
+            return 1.0, 0.0
+        due = ((self.calls[i].received, self.calls[i].due_bytes or 0) for i in self._waiting)
+        parts = [((1 - share) * whole, whole) for share, whole in due]
+        parts += [(call.owed[0], call.owed[1]) for call in calls if call.owed]
+        most = max(1, *(whole for _, whole in parts), *(call.due_bytes or 0 for call in calls))
+        left, whole = max(parts, default=(0, 0))
+        return left / most, whole / most
+
+    @property
     def waits_for_a_sender(self) -> bool:
         """One host owes far more than any other lacks, so it does not just starve at their port."""
         if not self._knows_debts:

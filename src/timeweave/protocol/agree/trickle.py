@@ -97,6 +97,12 @@ class Trickle:
         now, left = self._samples[-1]
         return (self._left_at(now - for_s) - left) * self._planned_s * ratio > for_s
 
+    def too_slow_for(self, share: float) -> float:
+        """Since when its mean rate would not move so much within a whole limit."""
+        rates = ((sample[0], *self._moved(sample, self._samples[-1])) for sample in self._samples)
+        slow = (at_s for at_s, for_s, moved in rates if share * for_s > moved * self._limit_s)
+        return next(slow, inf)
+
     def is_behind(self, progress: float, in_s: float) -> bool:
         """Whether a host that has come so far would pass the limit at that rate."""
         return progress * self._limit_s <= in_s

@@ -107,7 +107,8 @@ class Watch:
             pace.note_jam(now)
         slowness = None
         if step.first_call_s is not None:
-            slowness = pace.assess(step, now, (now - quiet_s, is_queued), deafness, slow_links)
+            hearing = now - quiet_s, is_queued
+            slowness = pace.assess(step, now, hearing, deafness, slow_links, self._own.leads)
         # The calls that date it may have waited in the queue too.
         slowness = slowness and shift(slowness, 0, roll.telling_s * is_queued)
         return worst([slowness, jam])
