@@ -3,6 +3,7 @@
 Each host receives only a part from that sender, so what they have received looks well until the
 healthy senders are done. So the most that any host has yet to deliver gets a forecast of its own,
 and a date of its own: when that last shrank well. As with the step, it is too late SPARED_S later.
+That is never after the call's date, since a burst from behind a slow port looks well too.
 """
 
 from __future__ import annotations
@@ -19,13 +20,13 @@ class Laggard:
         self._trouble: Trouble | None = None
 
     def assess(
-        self, step: Round, now: float, hearing: tuple[float, bool], planned_s: float
+        self, step: Round, now: float, hearing: tuple[float, bool], planned_s: float, date_s: float
     ) -> Trouble | None:
         trickle, was_troubled, self._trouble = self._trickle, self._trouble, None
         # It gets a little faster once the others are done.
         trickle.note((now, step.most_owed), *hearing, MARGIN * planned_s, spared=False)
         if trickle.has_moved(limits.HIDING_S, WELL_RATIO / MARGIN):
-            self._date_s = max(self._date_s, now - limits.HIDING_S)
+            self._date_s = max(self._date_s, min(now - limits.HIDING_S, date_s))
             return None
         if trickle.has_moved(limits.PAUSE_S, WELL_RATIO / MARGIN):  # its port may just have healed
             return None

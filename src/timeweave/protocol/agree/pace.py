@@ -155,7 +155,8 @@ class Pace:
             self._is_troubled and not trickle.has_moved(limits.PAUSE_S, WELL_RATIO)
         )
         self._laggard = self._laggard or Laggard(trickle.began_s, self.date_s)
-        trickling = worst([trickling, self._laggard.assess(step, now, hearing, planned_s)])
+        lagging = self._laggard.assess(step, now, hearing, planned_s, self.date_s)
+        trickling = worst([trickling, lagging])
         if trickling and deafness:  # which says more
             trickling = replace(trickling, reason=deafness.reason, blamed=deafness.blamed)
         elif trickling:
