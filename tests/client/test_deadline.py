@@ -135,6 +135,16 @@ def test_a_call_whose_outputs_take_ten_seconds_to_mark_raises_in_time():
     assert watch.beats_until_it_is_up(ipc.Beat(29)) + 10 <= 30
 
 
+def test_a_rank_that_runs_out_of_time_tells_the_others_why(agent, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("timeweave.client.ledger.MARKED_BYTES_PER_S", 1)
+    pending = agent.group.start.all_to_all(np.zeros(8, np.uint8), np.ones(8, np.uint8))
+    agent.send(ipc.Beat(0, trouble="host b fell silent"))
+    pending.join()
+    while (message := agent.receive()) and not isinstance(message, ipc.LastWords):
+        pass
+    assert message and "host b fell silent" in message.reason and message.cause.kind == "slow"
+
+
 def test_a_call_with_large_outputs_gives_up_on_a_frozen_agent_sooner(agent, monkeypatch):  # noqa: F811
     monkeypatch.setattr("timeweave.client.ledger.MARKED_BYTES_PER_S", 1)
     pending = agent.group.start.all_to_all(np.zeros(8, np.uint8), np.ones(8, np.uint8))

@@ -96,7 +96,8 @@ class TimedClient(Client):
         if self in self.job.running:
             why = OVERRUN if self.deadline.is_overrun else why
             self.failure, self.failed_s = f"{self.deadline.trouble}; {why}", self.job.network.now
-            if self.deadline.is_overrun and self.group:  # as a real client aborts
+            says_why = self.deadline.is_overrun or self.deadline.trouble  # as a real client does
+            if says_why and self.group:
                 self.host.post(partial(self.group.leave, self, self.failure), self.host.node)
             self.exit()
 

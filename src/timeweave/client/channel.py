@@ -512,8 +512,10 @@ class Channel:
         if self._deadline.is_overrun:  # which need not be this agent's fault
             reason = OVERRUN
             words = f"it gave up: {trouble}; and {reason}" if trouble else f"it gave up: {reason}"
-            self.agent.offer(ipc.Abort(words[: ipc.MAX_REASON_LENGTH], False, (), Departure.NONE))
+            self.agent.offer(ipc.Abort(words[: ipc.MAX_REASON_LENGTH], cause=Cause("slow")))
         else:
+            if trouble:  # or the others would take this rank for the cause
+                self.agent.offer(ipc.LastWords(shorten(f"gave up: {trouble}"), Cause("slow")))
             self._kin.agent_lost = time.monotonic(), reason
         self._hang_up(f"{trouble}; and {reason}" if trouble else reason)
 
