@@ -43,6 +43,7 @@ MANY_RELAYS = 3  # outside the group and struck, after which its own hosts are t
 MOST_DAMAGES = 16  # in a row, which chance does not explain
 DAMAGING_S = 30.0  # after a damaged frame; the later ones may all be lost beyond relays, unseen
 LOSSY_ROUND_TRIPS = 1.5  # after which a frame is then taken for lost
+DAMAGED_TRIES = 3  # on a silent path, of which only the last waits in full and strikes its links
 DAMAGE_TIMEOUTS = 6  # in a row, which damage on a way of several relays can explain
 CUT_ROUND_TRIPS = 8  # a path that has worked within so many is not left for breaking
 
@@ -280,8 +281,9 @@ class Repair:
             self._resend(sending, due, number, now)
 
     def _is_lossy(self, number: int, frame: Frame, now: float) -> bool:
-        """It works, but frames are being damaged, and a relay drops those without a word."""
-        is_damaging = now < self._damaged_s + DAMAGING_S and frame.path_idle_s < tuning.SILENT_S
+        """It may work, but frames are being damaged, and a relay drops those without a word."""
+        may_work = frame.path_idle_s < tuning.SILENT_S or frame.attempts % DAMAGED_TRIES > 0
+        is_damaging = now < self._damaged_s + DAMAGING_S and may_work
         return is_damaging and bool(self._fabric.describe(self._paths.paths[number]).relays)
 
     def _move_waiting(
