@@ -12,3 +12,5 @@ Found by a model, by reading.
 
 **Left.** A rank that passes its error to another group still names 256. `test_an_error_that_is_passed_to_another_group_names_every_late_rank` is expected to fail.
 Packing those too was not tried: agents would have to unpack bytes that a program made, and not all who hear them spell them out.
+
+The fix was once undone, since its three bytes steered a simulation into [another bug](second-step-fails-late.md).

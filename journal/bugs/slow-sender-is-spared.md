@@ -14,6 +14,11 @@ more than any other lacks, so a connection that starves at a slow receiver is no
 **A first try** had no margin. In 79 simulated slowings it newly failed three steps that ended at 0.83 to 0.88 of their limit, and two dips of 18 s. With a margin of 1.2, and no verdict while
 the sender moves well, those five pass. Two errors that came after 63 and 78 s come after 25 s.
 
+**A second try** let that date move on in a spared call. A burst then started it again, and one of 300 simulated slowings failed after 159 s. It now never passes the call's date.
+The two tests that the first try broke had [causes](second-step-fails-late.md) of their [own](tight-step-by-chance.md).
+
+**Result.** Of 300 simulated slowings of one port, those that passed their limits by a quarter with no error fell from 12 to 1. On real agents, a call of 4 s behind a sender at 2.4% failed after 26 s.
+
 **Cost.** One of those steps, which ended at 0.99 of its limit, now fails in time. A step that is set to pass its limit by under a fifth may still finish. A status has up to 19 more bytes.
 
 **Left.** A sender under `max_gbps`, or a call with tokens in several instalments, tells of no debt.

@@ -14,6 +14,7 @@ from tests.simulation.luck import with_any_luck
 from tests.simulation.test_deadlines import FAULT_S as STEPPING_S
 from tests.simulation.test_deadlines import (
     cut_off,
+    drop_large_packets,
     freeze_rank,
     late_subgroup,
     slow_down,
@@ -126,8 +127,8 @@ def test_a_restart_does_not_give_a_slowed_step_more_time(gap_s):
     assert job.membership.generation == 1 and "too slow" in job.clients[1].failure
 
 
-def test_a_rank_that_gives_up_early_to_mark_its_outputs_passes_on_the_lost_host():
-    job, causes = TimedJob(), []
+def test_a_rank_that_gives_up_early_to_mark_its_outputs_passes_on_the_culprit():
+    job, causes = TimedJob(block=1 << 16), []
     job.clients[1].deadline.cleaning_s = 8
     job.clients[1].give_up = lambda _: job.hosts[1].post(leave, job.hosts[1].node)
     job.clients[2].failed = lambda *fields: causes.append(fields[-1])
@@ -135,9 +136,9 @@ def test_a_rank_that_gives_up_early_to_mark_its_outputs_passes_on_the_lost_host(
     def leave():
         job.clients[1].group.leave(job.clients[1], "gave up", cause=Cause("slow"))
 
-    job.network.at(FAULT_S, partial(freeze_host, job, 0))
-    job.run(FAULT_S + 30)
-    assert [(cause.kind, cause.hosts) for cause in causes] == [("silent", ("h0",))]
+    job.network.at(FAULT_S, partial(drop_large_packets, job, 3))
+    job.run(FAULT_S + 40)
+    assert [(cause.kind, cause.hosts) for cause in causes] == [("slow", ("h3",))]
 
 
 @pytest.mark.parametrize("pause_s", [8, 14])
@@ -289,6 +290,16 @@ def test_a_trouble_told_of_a_step_that_has_committed_fails_no_later_one():
 @pytest.mark.parametrize("share", [0.1, 0.4, 0.7, 0.9])
 @pytest.mark.parametrize("factor", [0.01, 0.02, 0.03])
 def test_a_call_of_two_steps_finishes_or_fails_within_thirty_seconds_of_slowing(share, factor):
+    errors, after_s = slowed_call_of_two_steps(share, factor)
+    assert not any(errors) or after_s < 30
+
+
+def test_one_whose_second_step_would_pass_its_limit_fails_in_its_first():
+    errors, after_s = slowed_call_of_two_steps(0.7, 0.02)
+    assert all("too slow" in error for error in errors) and after_s < 30
+
+
+def slowed_call_of_two_steps(share: float, factor: float) -> tuple[list[str], float]:
     job = start(star(), "all-to-all", 90_000, steps=3)  # planned for 1.1 s
     job.network.queue_bytes = 64 << 10
     for client in job.clients:
@@ -296,7 +307,7 @@ def test_a_call_of_two_steps_finishes_or_fails_within_thirty_seconds_of_slowing(
     job.network.run(100, lambda: 1 in job.steps)
     slowed_s = job.network.now + 1.1 * share
     job.network.at(slowed_s, partial(slow_down, job, 2, factor))
-    assert not any(finish(job)) or job.network.now < slowed_s + 30
+    return finish(job), job.network.now - slowed_s
 
 
 @with_any_luck

@@ -53,7 +53,7 @@ def test_a_host_that_cannot_send_large_packets_is_blamed_with_no_third_agent():
     require(job.clients[0].blamed == ("h1",), "its peer is blamed")
 
 
-@still_open("a connection that starves for 24 s is taken for cut")
+@still_open("so short a queue loses most of what is sent")
 @with_any_luck
 def test_a_step_behind_a_slow_port_with_a_short_queue_fails_neither_late_nor_inside_its_limit():
     def errors(planned_s, host, factor):
@@ -65,9 +65,9 @@ def test_a_step_behind_a_slow_port_with_a_short_queue_fails_neither_late_nor_ins
     require(not errors(4, 3, 0.07), "it failed inside its limit")
 
 
-@still_open("on about one course in 24, no frame reaches some peer for 24 s")
+@still_open("on about one course in 60, no frame reaches some peer for 24 s")
 def test_damage_to_a_tenth_of_all_writes_beside_a_dead_relay_costs_only_time(monkeypatch):
     """To be short, it begins with a course that is known to fail."""
-    for extra_bytes in range(6, 120):
+    for extra_bytes in range(34, 240):
         monkeypatch.setattr(Network, "datagram_extra_bytes", extra_bytes)
         run_history(1096, gateways=True)

@@ -169,7 +169,7 @@ class Round:
         if not self._knows_debts or any(call.paid for call in calls):
             return 1.0, 0.0
         due = ((self.calls[i].received, self.calls[i].due_bytes or 0) for i in self._waiting)
-        parts = [((1 - share) * whole, whole) for share, whole in due]
+        parts = [((1 - share) * whole, float(whole)) for share, whole in due]
         parts += [(call.owed[0], call.owed[1]) for call in calls if call.owed]
         most = max(1, *(whole for _, whole in parts), *(call.due_bytes or 0 for call in calls))
         left, whole = max(parts, default=(0, 0))
