@@ -1,4 +1,4 @@
-# A port that heals during a restart, and then a pause, failed a step (no longer reproduced)
+# A port that heals during a restart, and then a pause, failed a step (open)
 
 A model [found it](../suspects.md) in simulation, in 4 of 48 runs. Another ran the story of `test_a_port_that_healed_during_a_restart_does_not_make_a_later_pause_fatal` on more seeds.
 
@@ -10,3 +10,6 @@ A model [found it](../suspects.md) in simulation, in 4 of 48 runs. Another ran t
 | a1b13ae1, 1ff3a8e3, 63cc5aff and 9142bdbc | 0 of 177 |
 
 [More frequent reports as a rerun starts](late-rerun-is-spared.md) may have ended it. But it has come and gone before, so no change is shown to have fixed it, and it stays a known issue.
+
+With a pause that begins within a second of the restart's end, about a third of 60 simulated runs fail, and the error says that a host paused for 20 s. No fix was tried.
+`test_a_pause_costs_only_time_after_a_port_has_healed_during_a_restart` shows it, and is expected to fail.

@@ -26,6 +26,17 @@ def test_two_pauses_of_12_s_that_are_under_a_second_apart_cost_only_time():
     require(not job.errors(), "the call failed")
 
 
+@still_open("the call keeps the slow port's date until its next try has moved well")
+@with_any_luck
+def test_a_pause_costs_only_time_after_a_port_has_healed_during_a_restart():
+    job = LongCall(4, seed=34)
+    job.slow(4, 0, 8, 0.02)
+    job.restart(0, job.began_s + 4, 7)
+    job.network.run(job.began_s + 60, lambda: job.membership.generation)
+    job.stall(1, job.network.now + 0.5, 12)
+    require(not job.errors(), "the call failed")
+
+
 @still_open("the news waits in that queue, and the host's own timer ends too late")
 @with_any_luck
 def test_a_host_behind_a_queue_of_8_s_hears_in_time_after_a_long_restart():
