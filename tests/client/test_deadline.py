@@ -145,6 +145,15 @@ def test_a_rank_that_runs_out_of_time_tells_the_others_why(agent, monkeypatch): 
     assert message and "host b fell silent" in message.reason and message.cause.kind == "slow"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a beat carries only words")
+def test_its_own_error_has_the_silent_host_in_its_fields(agent, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("timeweave.client.ledger.MARKED_BYTES_PER_S", 1)
+    pending = agent.group.start.all_to_all(np.zeros(8, np.uint8), np.ones(8, np.uint8))
+    agent.send(ipc.Beat(0, trouble="host b (rank 1) gave no sign of life for 20 s"))
+    pending.join()
+    assert pending.error.hosts == ("b",)
+
+
 def test_a_call_with_large_outputs_gives_up_on_a_frozen_agent_sooner(agent, monkeypatch):  # noqa: F811
     monkeypatch.setattr("timeweave.client.ledger.MARKED_BYTES_PER_S", 1)
     pending = agent.group.start.all_to_all(np.zeros(8, np.uint8), np.ones(8, np.uint8))
