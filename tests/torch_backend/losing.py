@@ -226,6 +226,18 @@ def a_ring_beside_a_future():
     meet("done", range(4))
 
 
+def a_ring_after_rank_0():
+    pair = dist.new_group([1, 2], timedelta(seconds=6))
+    dist.barrier()
+    if RANK in (1, 2):
+        while not deadlock._has_ended(dist.distributed_c10d._get_default_store()):
+            time.sleep(0.5)
+        with pytest.raises(CollectiveError) as caught:
+            dist.recv(torch.zeros(1), 3 - RANK, pair)
+        print(caught.value)
+        meet("done", [1, 2])
+
+
 if __name__ == "__main__":
     dist.init_process_group("timeweave")
     globals()[sys.argv[1]]()

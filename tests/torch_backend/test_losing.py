@@ -56,3 +56,9 @@ def test_a_running_callback_or_a_signals_handler_may_yet_send(bed, tmp_path):
 def test_a_ring_beside_an_open_future_fails_before_its_timeout(bed, tmp_path):
     said = output(bed, tmp_path, "a_ring_beside_a_future")
     require("wait for each other" in said, said)
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="the search needs rank 0's store")
+def test_so_does_one_after_rank_0_has_finished(bed, tmp_path):
+    said = output(bed, tmp_path, "a_ring_after_rank_0")
+    require("wait for each other" in said, said)
