@@ -13,6 +13,7 @@ from timeweave.agent import ipc
 from timeweave.client import joining
 from timeweave.client.deadline import LAST_CHANCE_S, Deadline
 from timeweave.errors import CollectiveError
+from timeweave.model.cause import Cause
 from timeweave.model.membership import Membership
 from timeweave.remote.rendezvous import Answer
 
@@ -145,13 +146,19 @@ def test_a_rank_that_runs_out_of_time_tells_the_others_why(agent, monkeypatch): 
     assert message and "host b fell silent" in message.reason and message.cause.kind == "slow"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a beat carries only words")
 def test_its_own_error_has_the_silent_host_in_its_fields(agent, monkeypatch):  # noqa: F811
     monkeypatch.setattr("timeweave.client.ledger.MARKED_BYTES_PER_S", 1)
     pending = agent.group.start.all_to_all(np.zeros(8, np.uint8), np.ones(8, np.uint8))
-    agent.send(ipc.Beat(0, trouble="host b (rank 1) gave no sign of life for 20 s"))
+    agent.send(ipc.Beat(0, trouble="host b fell silent", cause=Cause("silent", (1,), ("b",))))
     pending.join()
-    assert pending.error.hosts == ("b",)
+    assert (pending.error.kind, pending.error.hosts) == ("silent", ("b",))
+
+
+def test_a_host_that_a_silent_agent_last_named_is_not_called_lost():
+    deadline = Stopwatch().deadline
+    deadline.note_beat(ipc.Beat(25, trouble="host b fell silent", cause=Cause("silent", (1,))))
+    deadline.note_silence(4)
+    assert deadline.cause == Cause("slow")
 
 
 def test_a_call_with_large_outputs_gives_up_on_a_frozen_agent_sooner(agent, monkeypatch):  # noqa: F811

@@ -24,7 +24,6 @@ from tests.simulation.test_deadlines import (
 from tests.simulation.test_deadlines import freeze_host as freeze_whole_host
 from tests.simulation.test_promises import finish, star, start
 from tests.simulation.timed import FAULT_S, TimedJob, freeze_host, run_timed
-from timeweave.model.cause import Cause
 from timeweave.protocol.agree.messages import Absence, Status
 from timeweave.protocol.agree.watch import Watch
 from timeweave.protocol.liveness.messages import Pong
@@ -134,7 +133,7 @@ def test_a_rank_that_gives_up_early_to_mark_its_outputs_passes_on_the_culprit():
     job.clients[2].failed = lambda *fields: causes.append(fields[-1])
 
     def leave():
-        job.clients[1].group.leave(job.clients[1], "gave up", cause=Cause("slow"))
+        job.clients[1].group.leave(job.clients[1], "gave up", cause=job.clients[1].deadline.cause)
 
     job.network.at(FAULT_S, partial(drop_large_packets, job, 3))
     job.run(FAULT_S + 40)

@@ -23,6 +23,7 @@ from timeweave.agent.door import PAUSED_ROOT_S, RECOVERY_S, ROOT_WAIT_S
 from timeweave.client.channel import TICK_S
 from timeweave.client.deadline import OVERRUN, Deadline
 from timeweave.client.resuming import RESUME_S
+from timeweave.model.cause import Cause
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan
 
@@ -80,9 +81,11 @@ class TimedClient(Client):
         slow_s: float = 0.0,
         planned_s: float = 0.0,
         ready_s: float = inf,
+        cause: Cause | None = None,
     ) -> None:
         self._hear()
-        if self.deadline.note_beat(ipc.Beat(left_s, "", trouble, slow_s, planned_s, ready_s)):
+        beat = ipc.Beat(left_s, "", trouble, slow_s, planned_s, ready_s, cause)
+        if self.deadline.note_beat(beat):
             self.give_up("its agent keeps stalling")
 
     def failed(self, reason: str, certain: bool, unreachable: tuple, resumable=False, *_) -> None:

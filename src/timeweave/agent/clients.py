@@ -154,12 +154,13 @@ class Connection:
         slow_s: float = 0.0,
         planned_s: float = 0.0,
         ready_s: float = inf,
+        cause: Cause | None = None,
     ) -> None:
         if left_s < CLIENT_GIVES_UP_S - WARN_S:
             self._troubled_s = self._loop.time()
             self._door.reporter.wake()
         if unread_bytes(self._socket) < BEATS_BYTES:  # or its rank is busy, and the next will do
-            self._send(ipc.Beat(left_s, "", shorten(trouble), slow_s, planned_s, ready_s))
+            self._send(ipc.Beat(left_s, "", shorten(trouble), slow_s, planned_s, ready_s, cause))
 
     @property
     def troubled(self) -> bool:

@@ -231,6 +231,7 @@ class Beat(msgspec.Struct, tag=True):
     slow_s: float = 0.0  # for `Clocks`: for how long the links may have been too slow
     planned_s: float = 0.0  # likewise, from a root
     ready_s: float = float("inf")  # at most, since all ranks called; -inf unless the call is short
+    cause: Cause | None = None  # of the trouble
 
 
 ToAgent = (

@@ -505,17 +505,18 @@ class Channel:
         return min(its.silence_s + OWN_AGENT_S, SILENCE_S) if is_owed else SILENCE_S
 
     def _give_up(self, what_it_does: str) -> None:
-        trouble = self._deadline.trouble
+        trouble, cause = self._deadline.trouble, self._deadline.cause
         reason = f"the agent of host {self.agent.host} {what_it_does}"
         if not self._wishes.reason:
-            self._wishes.kind = "slow" if trouble or self._deadline.is_overrun else "silent"
+            self._wishes.kind = "silent"
+            self._wishes.cause = cause if trouble or self._deadline.is_overrun else None
         if self._deadline.is_overrun:  # which need not be this agent's fault
             reason = OVERRUN
             words = f"it gave up: {trouble}; and {reason}" if trouble else f"it gave up: {reason}"
-            self.agent.offer(ipc.Abort(words[: ipc.MAX_REASON_LENGTH], cause=Cause("slow")))
+            self.agent.offer(ipc.Abort(words[: ipc.MAX_REASON_LENGTH], cause=cause))
         else:
             if trouble:  # or the others would take this rank for the cause
-                self.agent.offer(ipc.LastWords(shorten(f"gave up: {trouble}"), Cause("slow")))
+                self.agent.offer(ipc.LastWords(shorten(f"gave up: {trouble}"), cause))
             self._kin.agent_lost = time.monotonic(), reason
         self._hang_up(f"{trouble}; and {reason}" if trouble else reason)
 
@@ -786,8 +787,6 @@ class Channel:
             return verdict.cause or Cause()
         if self._wishes.cause:
             return self._wishes.cause
-        if kind == "slow":
-            return Cause(kind)
         return Cause(kind if self._wishes.reason else "dead", own.ranks, (own.host,))
 
     def _end(self, verdict: ipc.Failed | None, agent_let_go: bool) -> None:

@@ -16,6 +16,7 @@ from math import inf
 from timeweave.agent import ipc
 from timeweave.client.agent_socket import SILENCE_S
 from timeweave.client.resuming import RESUME_S
+from timeweave.model.cause import Cause
 from timeweave.protocol.agree.clocks import Clocks
 from timeweave.protocol.agree.limits import CLIENT_GIVES_UP_S, SPARED_S
 from timeweave.protocol.liveness.timing import WARN_S
@@ -42,6 +43,7 @@ class Deadline:
         self.cleaning_s = 0.0  # that the open calls would need before they could raise
         self._beat_s = self._troubled_s = self._late_s = -inf  # the latest of each
         self.trouble = ""  # as the agent last described it
+        self._cause: Cause | None = None
         self._slow_since_s, self._planned_s = inf, 0.0  # likewise
         self._was_doubted = False  # at any restart
         self._moved = False  # all have made the call
@@ -51,6 +53,12 @@ class Deadline:
     @property
     def is_overrun(self) -> bool:
         return self._ready_s >= CLIENT_GIVES_UP_S - self._spare_s
+
+    @property
+    def cause(self) -> Cause:
+        """Of running out of time. The host that a silent agent last named may be back."""
+        is_known = self.trouble and self.silent_s < WARN_S
+        return self._cause if is_known and self._cause else Cause("slow")
 
     @property
     def _spare_s(self) -> float:
@@ -83,6 +91,7 @@ class Deadline:
         left_s = min(beat.left_s, self.left_s) if self._doubted else beat.left_s
         self.left_s = max(left_s, min(self.left_s, LAST_CHANCE_S + self._spare_s))
         self.trouble = beat.trouble or self.trouble * self._doubted
+        self._cause = beat.cause
         self._ready_s = min(self._ready_s, beat.ready_s)
         now_s = self._looked_s
         if now_s > self._beat_s + BEAT_GAP_S or beat.left_s < CLIENT_GIVES_UP_S - BEAT_GAP_S:

@@ -114,6 +114,7 @@ class Client(Protocol):
         slow_s: float = 0.0,
         planned_s: float = 0.0,
         ready_s: float = inf,
+        cause: Cause | None = None,
     ) -> None:
         """The agent is alive. Without better news, the client may wait no longer than this.
 

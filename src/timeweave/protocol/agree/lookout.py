@@ -16,6 +16,7 @@ from timeweave.protocol.agree.reasons import (
     late_ranks,
     name_slow_links,
     silent_and_slow,
+    spelled_out,
     too_slow,
     verdict_of,
 )
@@ -198,8 +199,11 @@ class Lookout:
         if self._uplink.root:
             known_s = carried.planned_s or self._told_plan_s
         news = trouble.reason if trouble else "", slow_s, known_s
+        ready_s, cause = -inf if is_long else now - self._lateness.proven_s, None
         for client in self._callers.waiting:
-            client.beat(left_s, *news, -inf if is_long else now - self._lateness.proven_s)
+            if trouble and not cause:
+                cause = spelled_out(verdict_of(trouble), self._roster, list).to_pass_on()
+            client.beat(left_s, *news, ready_s, cause)
 
     def jam(self, now: float, peer: Peer | None) -> Trouble | None:
         """Behind so long a queue no verdict comes in time, so each end keeps its own deadline."""

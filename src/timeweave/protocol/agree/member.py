@@ -57,7 +57,7 @@ from timeweave.protocol.exchange.exchange import Exchange
 from timeweave.protocol.exchange.experts.instalments import AnyStep
 from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness.timing import WARN_S
-from timeweave.protocol.liveness.trouble import SILENT, SLOW, Trouble, shift
+from timeweave.protocol.liveness.trouble import SILENT, Trouble, shift
 from timeweave.protocol.telemetry.attendance import Attendance
 from timeweave.protocol.telemetry.recent import Record
 from timeweave.protocol.world import Client
@@ -170,10 +170,6 @@ class Member:
             own = Cause("left" if verdict.departure else "aborted", self.callers.ids(client))
             own = SILENT if verdict.blamed else own
             cause = own if verdict.cause.kind == "other" else verdict.cause
-            called_s = self.lookout.called_s
-            is_old = called_s is not None and self._now() > called_s + limits.LAST_SLOWNESS_S
-            if is_old and cause == SLOW and (held_up := self._holding_up()).kind != "other":
-                cause = held_up  # a client that runs out of time knows only words
             self._break(replace(verdict, reason=reason, cause=cause))
 
     def abandon(self, reason: str) -> None:
