@@ -8,6 +8,6 @@ Found by a tester, a model that had written none of the code.
 
 **Fix.** It shows so from before the first look until it asks to enter the next run.
 
-**Open.** The looks count towards [the 20 s after the first run](spare-quits-between-runs.md).
+**Open.** The looks are as slow as before: the tester saw 13 s and 27 s. They count towards [the 20 s after the first run](spare-quits-between-runs.md).
 
 **Test.** `test_a_spare_stays_while_the_members_are_slow_to_look_at_their_code` in `tests/client/simulation/test_runs.py`.
