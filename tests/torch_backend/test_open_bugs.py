@@ -26,7 +26,6 @@ def assert_repeats_or_is_refused(model, step):
         assert step() == first
 
 
-@still_open("its value is in no attribute")
 @pytest.mark.parametrize("kind", ["array", "ContextVar"])
 def test_a_modules_array_or_context_variable_is_put_back(kind):
     def step():
@@ -88,7 +87,6 @@ def test_a_hook_that_the_loop_adds_to_a_graphs_node_is_taken_back():
     assert_repeats_or_is_refused(model, step)
 
 
-@still_open("it comes back as a copy")
 def test_a_list_that_the_loop_made_for_a_hook_keeps_its_other_name():
     def begin():
         nonlocal seen

@@ -163,7 +163,6 @@ def test_a_number_beside_a_lock_is_put_back_if_a_function_changes_it():
     assert model(0) == 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load gives the hook a copy")
 def test_a_layer_that_the_loop_made_for_a_hook_keeps_its_other_name():
     layer = None
     (model := nn.Identity()).register_forward_hook(lambda *_: layer.negative_slope)

@@ -41,7 +41,7 @@ class Handles:
     def __init__(self) -> None:
         self.lacking_flags: Callable[[], tuple[bool, bool]] = lambda: (False, False)  # see `Flags`
         self.added = Counter[object]()  # by name, until its reader clears it
-        self.on_hook: Callable[[Any], object] = id  # which is given each that is added
+        self.on_hook: Callable[[Any, bool], object] = lambda *_: None  # see `Latecomers.note`
         self._first: dict[Any, int] = {}  # the first key of each kind of hook in each table
         self._loaded: dict[int, Hook] = {}  # by key
         self._brought: set[int] = set()  # the keys of those that this process did not have
@@ -84,7 +84,7 @@ class Handles:
         """PyTorch makes the handle, and then stores its argument `hook` under the handle's id."""
         table, caller = handle.hooks_dict_ref(), sys._getframe(2).f_locals
         new, is_lasting = caller.get("hook"), getattr(caller.get("self"), "is_leaf", True)
-        self.on_hook(new)
+        self.on_hook(new, is_lasting and "self" in caller)
         self.added[name_of(new)] += is_lasting
         self._digests[handle.id] = digest = _digest(new) if is_lasting else None
         for key in [key for key, it in self._loaded.items() if it.table is table]:

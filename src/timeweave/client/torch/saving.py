@@ -107,6 +107,7 @@ class Saver:
         self._contents.handles.lacking_flags = flags.lacking_here
         self._unkept, self._late = reach.unkept, Latecomers(reach, self._contents)
         self._contents.handles.on_hook = self._late.note
+        self._contents.identities.name_all(self._contents.originals.first, self._contents.paths)
         self._bulk.check()
         self.own = [*GLOBALS.values(), Entry(flags.get, flags.load)]
         self.own += (Entry(each.get, each.set) for each in self.uses)
@@ -189,7 +190,7 @@ class Saver:
 
     def _set_all(self, values: Any, kind: type = object) -> None:
         splits, withheld, contents, own, late = values
-        self._late.load(late)
+        self._late.load(*late)
         self._bulk.check()
         splits = self._loaded | splits
         self._loaded.clear()

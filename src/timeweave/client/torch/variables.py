@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ctypes
+import inspect
 import sys
 from collections.abc import Iterable
 from types import CellType, FrameType
@@ -43,6 +44,17 @@ class Variable(NamedTuple):
             home.f_locals[name] = fields["value"]
             if sys.version_info < (3, 13):
                 ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(home), 0)
+
+
+def locals_of(frame: FrameType) -> Fields:
+    """Before Python 3.13 a function's frame keeps a copy, which is also what `locals()` gives."""
+    is_copied = sys.version_info < (3, 13) and frame.f_code.co_flags & inspect.CO_OPTIMIZED
+    if is_copied and {"locals", "vars", "exec"} & set(frame.f_code.co_names):
+        return {}  # the program may have kept that, so it must not change
+    found = dict(frame.f_locals)
+    if is_copied:
+        frame.f_locals.clear()  # or it would keep their values alive
+    return found
 
 
 class FirstValues:
