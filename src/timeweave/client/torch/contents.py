@@ -56,7 +56,7 @@ from timeweave.client.torch.fields import (
     write_nothing,
     write_tensor,
 )
-from timeweave.client.torch.handles import Handles, Hook
+from timeweave.client.torch.handles import Handles, Hook, global_tables
 from timeweave.client.torch.identities import Identities, Note, unpickle_into
 from timeweave.client.torch.leftovers import Finished, Graphs, Iterators, drop, is_passing
 from timeweave.client.torch.originals import Originals
@@ -129,7 +129,7 @@ class Contents:
         self.addresses: dict[int, str] = {}  # the paths of the given tensors, by `data_ptr()`
         # Nobody calls the `state_dict` of an optimizer's or a scheduler's helper.
         owners = tuple(f"{path}." for path, it in roots.items() if isinstance(it, TRAINED))
-        for path, it in *roots.items(), *given_cells():
+        for path, it in *roots.items(), *given_cells(), *global_tables():
             if not (isinstance(it, (*TRAINED, *GENERATORS, Tensor)) or path.startswith(owners)):
                 self.paths[id(it)], self._objects[path] = path, it
         self.add(roots.items())

@@ -134,6 +134,7 @@ class Job:
                 pipelines.begin_step(step.is_restored)
                 saver.strangers.begin_step(step.is_restored)
                 saver.repeats.begin_step(step.number, step.is_restored)
+                saver.outsiders.begin_step(step.number)
                 for used in saver.uses if step.is_restored else ():
                     used.remind()
                 family.is_applying = True  # which refuses calls until the step is entered
@@ -148,6 +149,8 @@ class Job:
                         "on after an exception has left that block"
                     )
                 saver.repeats.end_step(step.committed)
+                if step.committed:
+                    saver.outsiders.check()
         self._renew()
 
     def close(self) -> None:
@@ -193,6 +196,7 @@ class Job:
             with self._calling():
                 yield outcome
                 saver.repeats.check_try()
+                saver.outsiders.check()
                 if not saver.state.step:
                     training.compare_weights(saver.trained)
         except CollectiveError as error:
@@ -200,7 +204,9 @@ class Job:
             outcome.append(False)
         else:
             outcome.append(loop.commit())
-        if not outcome[0]:
+        if outcome[0]:
+            saver.outsiders.note_commit()
+        else:
             saver.forget_pass()
             saver.repeats.note_failure()
 

@@ -37,6 +37,7 @@ from timeweave.client.torch.fields import (
     are_programs,
     is_programs,
 )
+from timeweave.client.torch.leftovers import is_passing
 from timeweave.client.torch.training import MOST_SEARCHED
 from timeweave.client.torch.variables import locals_of
 
@@ -201,7 +202,7 @@ def _is_constant(it: Any) -> bool:
     """A tensor with a graph counts, since no later step may go backward through that."""
     if isinstance(it, Tensor):
         return not it.is_leaf
-    digest: Any = type(it).__hash__
+    digest: Any = None if is_passing(it) else type(it).__hash__
     return isinstance(it, CONSTANT) or digest not in (None, object.__hash__)
 
 

@@ -95,15 +95,17 @@ def hooks_elsewhere() -> Iterator[tuple[str, Any]]:
         if type(table) is OrderedDict and len(table) <= RemovableHandle.next_id
         for key, hook in list(table.items())
         if type(key) is int and callable(hook)
-        if any(
-            is_programs(str(getattr(it, "__module__", None) or "builtins"))
-            for it in _callables(hook, set())
-        )
+        if is_programs_hook(hook)
     }
     counts = Counter[str]()
     for key in sorted(hooks):
         counts[name := name_of(hooks[key])] += 1
         yield f"the hook {name} {counts[name]}", hooks[key]
+
+
+def is_programs_hook(hook: Any) -> bool:
+    homes = (getattr(it, "__module__", None) or "builtins" for it in _callables(hook, set()))
+    return any(is_programs(str(home)) for home in homes)
 
 
 def _callables(it: Any, seen: set[int]) -> Iterator[Any]:

@@ -33,6 +33,7 @@ from timeweave.client.torch.fields import GENERATORS, TRAINED
 from timeweave.client.torch.latecomers import Latecomers, hooks_elsewhere
 from timeweave.client.torch.layout import elements_id, local, storage_id
 from timeweave.client.torch.links import relink
+from timeweave.client.torch.outsiders import Outsiders
 from timeweave.client.torch.pickling import CANNOT_PICKLE, Split, from_image, split, to_pieces
 from timeweave.client.torch.reach import Reach
 from timeweave.client.torch.repeats import Repeats
@@ -107,9 +108,12 @@ class Saver:
         self._contents.handles.lacking_flags = flags.lacking_here
         self._unkept, self._late = reach.unkept, Latecomers(reach, self._contents)
         self._contents.handles.on_hook = self._late.note
+        self.outsiders = outsiders = Outsiders(flags.guard_here)
+        self._contents.handles.on_handle = outsiders.adding
         self._contents.identities.name_all(self._contents.originals.first, self._contents.paths)
         self._bulk.check()
         self.own = [*GLOBALS.values(), Entry(flags.get, flags.load)]
+        self.own.append(Entry(outsiders.get, outsiders.load))
         self.own += (Entry(each.get, each.set) for each in self.uses)
         own = ways.pop(one_each, [])
         self.state, self.is_used = State(), False  # until then it is as it was given
@@ -129,6 +133,7 @@ class Saver:
             self.strangers.watching(),
             self._unkept.watching(),
             self.repeats.watching(),
+            self.outsiders.watching(),
             handles.watching(),
             graphs.guarded(True),
         ):
