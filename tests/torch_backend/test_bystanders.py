@@ -147,7 +147,7 @@ def test_a_modules_thread_local_keeps_a_file_that_the_loop_has_opened(steps):
     assert (model.local.count, model.local.log.tell()) == (3, 4)
 
 
-def test_a_spare_fills_its_own_object_and_all_that_it_shares():
+def test_a_spare_fills_a_later_hooks_object_and_all_that_it_shares():
     def run(images):
         configs, buffer = [{"scale": 1}, {"scale": 1}], torch.zeros(4)
         task = Task(configs[0])
@@ -155,14 +155,51 @@ def test_a_spare_fills_its_own_object_and_all_that_it_shares():
         if images:
             load(saver, images)
         else:
-            model.task, task.config, task.rows = task, configs[1], buffer[2:]
-            model.buffer, configs[1]["scale"] = buffer.add_(1), 2
-        assert model.task is task and task.config is configs[1] and model.buffer is buffer
+            model.register_forward_hook(task.log)
+            task.config, task.buffer, task.rows = configs[1], buffer.add_(1), buffer[2:]
+            configs[1]["scale"] = 2
+        assert [it.__self__ for it in model._forward_hooks.values()] == [task]
+        assert task.config is configs[1] and task.buffer is buffer
         assert configs == [{"scale": 1}, {"scale": 2}]
         assert (task.rows.add_(1).tolist(), buffer.tolist()) == ([2, 2], [1, 1, 2, 2])
-        return save(saver) if images else (buffer[2:].sub_(1), save(saver))[1]
+        task.rows.sub_(1)
+        return save(saver)
 
     run(run(None))
+
+
+def test_a_load_does_not_undo_what_the_loop_does_only_once_to_an_older_object(steps):
+    model, task, buffer, epoch = nn.Identity(), Task(config := {"scale": 1}), torch.ones(()), 0
+    for step in steps({1: 1}, model=model):
+        if epoch != step.number:
+            epoch = step.number
+            config["scale"] *= 2
+            buffer *= 2
+        with step:
+            model.last = batch = [task, buffer]
+    assert (task.config is config, config["scale"], buffer, batch[1]) == (True, 4, 4, 4)
+
+
+def test_a_spare_uses_its_own_object_if_that_has_not_changed():
+    def run(images):
+        tasks = [Task({"rows": torch.ones(2), "shape": (1, 2)}) for _ in range(2)]
+        saver = saver_of(model := nn.Identity())
+        if images:
+            load(saver, images)
+        else:
+            model.task = tasks[1]
+        assert model.task is tasks[1]
+        return save(saver)
+
+    run(run(None))
+
+
+def test_the_programs_own_dict_of_locals_stays_as_it_was():
+    settings = locals()
+    keys = set(settings)
+    saver_of(nn.Identity())
+    is_same = set(settings) == keys
+    assert is_same
 
 
 def test_an_object_is_left_alone_if_a_copy_would_take_a_members_place(steps):

@@ -86,6 +86,18 @@ def test_a_hook_whose_handle_the_loop_has_dropped_is_removed_again(steps):
         assert model(1) == 1
 
 
+@still_open("the loop may not repeat its change, so the state gets a copy")
+def test_an_older_list_that_the_loop_gives_to_a_module_and_changes_keeps_its_other_name(steps):
+    model, seen = nn.Identity(), []
+    with suppress(InputError):
+        for step in steps({1: 1}, model=model):
+            with step:
+                if not step.number:
+                    model.seen = seen
+                seen.append(step.number)
+        assert model.seen == [0, 1, 2]
+
+
 @still_open("the count is copied, and the file cannot be")
 def test_a_spare_gets_no_hooks_count_without_the_file_that_it_opens(tmp_path):
     def begin():

@@ -56,7 +56,7 @@ from timeweave.client.torch.fields import (
     write_nothing,
     write_tensor,
 )
-from timeweave.client.torch.handles import Handles, Hook, global_tables
+from timeweave.client.torch.handles import Handles, Hook, global_tables, hooks_among
 from timeweave.client.torch.identities import Identities, Note, unpickle_into
 from timeweave.client.torch.leftovers import Finished, Graphs, Iterators, drop, is_passing
 from timeweave.client.torch.originals import Originals
@@ -117,7 +117,7 @@ class Contents:
         self.reached: set[int] = set()  # likewise
         self.helpers: set[int] = set()  # the trainers that it holds other than through a hook
         self.companions, self._ties, self.originals = Companions(), Ties(), Originals()
-        self.identities = Identities()
+        self.identities = Identities(self.paths)
         self._whole: dict[str, Snapshot | None] = {}
         self.built = WeakValueDictionary[int, Any]()  # by id, the modules from before the loop
         self._objects: dict[str, Any] = {}
@@ -252,7 +252,8 @@ class Contents:
         records = [record(None, tensor) for tensor in pickler.tensors]
         records += [record(*each) for each in tensors if not layout.is_hollow(each[1])]
         memo = sorted(pickler.memo.copy().values(), key=itemgetter(0))
-        return text, records, self.identities.note(memo, pickler.tensors)
+        hooks = [hook for _, new in hooks_among(added) for hook in new.values()]
+        return text, records, self.identities.note(memo, pickler.tensors, hooks)
 
     @torch.no_grad()
     def set(self, saved: Saved, shown: Mapping[str, list[Tensor]]) -> list[tuple[Any, Any]]:

@@ -56,16 +56,15 @@ class Handles:
     def among(self, added: Iterable[tuple[Any, Any]]) -> list[Hook]:
         """`added` pairs what may be a table of hooks with its new entries."""
         hooks, digests = [], {}
-        for table, new in added:
-            if type(table) is OrderedDict:
-                kinds = {k: kind_of(it) for k, it in new.items() if type(k) is int and callable(it)}
-                counts = Counter(kinds.values())
-                for key, kind in kinds.items():
-                    is_renewed = self._first.setdefault((id(table), kind), key) != key
-                    is_renewed |= key in self._renewed
-                    digests[key] = self._digests.get(key)
-                    if counts[kind] == 1:
-                        hooks.append(Hook(table, key, new[key], is_renewed, digests[key]))
+        for table, new in hooks_among(added):
+            kinds = {key: kind_of(it) for key, it in new.items()}
+            counts = Counter(kinds.values())
+            for key, kind in kinds.items():
+                is_renewed = self._first.setdefault((id(table), kind), key) != key
+                is_renewed |= key in self._renewed
+                digests[key] = self._digests.get(key)
+                if counts[kind] == 1:
+                    hooks.append(Hook(table, key, new[key], is_renewed, digests[key]))
         self._digests = digests
         self._tables = {hook.key: hook.table for hook in hooks}
         return hooks
@@ -114,6 +113,12 @@ class Handles:
                     "add it before the loop, or keep its handle on a module and remove it first"
                 )
             del self._loaded[key]
+
+
+def hooks_among(added: Iterable[tuple[Any, Any]]) -> Iterator[tuple[Any, dict[int, Any]]]:
+    for table, new in added:
+        if type(table) is OrderedDict:
+            yield table, {key: it for key, it in new.items() if type(key) is int and callable(it)}
 
 
 def global_tables() -> Iterator[tuple[str, Any]]:

@@ -3,6 +3,9 @@
 The program may have other names for those. A process remembers the objects of its last images. A
 spare finds those from before the loop by their paths from the program's variables. An object is
 filled only if all that it holds is filled too, or is constant, so no copy takes a member's place.
+
+One from before the loop is used only if it is as it was, or belongs to a hook. The loop may have
+changed it under a condition that no load puts back, and would then not repeat that change.
 """
 
 from __future__ import annotations
@@ -14,8 +17,10 @@ import sys
 from argparse import Namespace
 from array import array
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import suppress
 from functools import cache, partial
+from itertools import groupby, pairwise
 from random import Random
 from traceback import walk_stack
 from types import FunctionType, ModuleType, SimpleNamespace
@@ -28,6 +33,7 @@ import torch
 import torch.distributed as dist
 from torch import Tensor, nn
 from torch.utils.hooks import RemovableHandle
+from xxhash import xxh3_64_intdigest
 
 from timeweave.client.torch import layout
 from timeweave.client.torch.fields import (
@@ -38,6 +44,7 @@ from timeweave.client.torch.fields import (
     is_programs,
 )
 from timeweave.client.torch.leftovers import is_passing
+from timeweave.client.torch.pickling import to_pieces
 from timeweave.client.torch.training import MOST_SEARCHED
 from timeweave.client.torch.variables import locals_of
 
@@ -56,7 +63,10 @@ class Note(NamedTuple):
     """In an image."""
 
     token: str | None
-    names: dict[Key, str]
+    names: dict[Key, str]  # of those from before the loop
+    digests: dict[Key, int]  # of those that must be as they were
+    ids: dict[Key, int]  # of these, and of what holds them
+    holders: dict[int, list[int]]  # by such ids
 
 
 class _Box:
@@ -74,22 +84,27 @@ class _Box:
 
 
 class Identities:
-    def __init__(self) -> None:
+    def __init__(self, given: Mapping[int, str]) -> None:
+        self._given = given  # paths, by id
         self._named: dict[str, _Box] = {}
         self._names: dict[int, str] = {}  # by id
         self._unsearched: dict[int, _Box] = {}  # likewise: what these hold has no names
+        self._storages: set[int] = set()  # the ids of those from before the loop
         self._images: dict[str, dict[Key, _Box]] = {}
         self._held: dict[int, _Box] = {}  # by id, those that these hold strongly
 
-    def name_all(self, others: Mapping[str, Any], given: Container[int]) -> None:
+    def name_all(self, others: Mapping[str, Any], tensors: list[Tensor]) -> None:
         """As the loop begins."""
+        for it in tensors:
+            with suppress(RuntimeError):  # one inside a transform has no storage
+                self._storages.add(layout.storage_id(it))
         waiting, seen = deque([*_variables(), *sorted(others.items())]), set[int]()
         while waiting:
             path, it = waiting.popleft()
             if id(it) in seen or not (_is_searched(it) or _can_fill(it)):
                 continue
             seen.add(id(it))
-            if id(it) in given and isinstance(it, nn.Module):
+            if id(it) in self._given and isinstance(it, nn.Module):
                 continue
             if _can_fill(it) and path not in self._named:
                 self._named[path], self._names[id(it)] = _Box(it), path
@@ -101,26 +116,45 @@ class Identities:
             elif not set(map(type, gc.get_referents(it))) <= ATOMS:
                 self._unsearched[id(it)] = _Box(it)
 
-    def note(self, memo: Iterable[tuple[int, Any]], tensors: list[Tensor]) -> Note:
-        """Of a pickle that has just been made."""
+    def note(
+        self, memo: Iterable[tuple[int, Any]], tensors: list[Tensor], hooks: list[Any]
+    ) -> Note:
+        """Of a pickle that has just been made, with these hooks in it."""
         met = {(False, n): it for n, it in memo if type(it) not in ATOMS}
         insides = {id(vars(it)) for it in met.values() if _is_usual(it)}
         met = {key: it for key, it in met.items() if not isinstance(it, Tensor)}
         met |= {(True, n): it for n, it in enumerate(tensors)}
         fit = {key: it for key, it in met.items() if _can_fill(it)}
         copied = [it for key, it in met.items() if key not in fit and not _is_constant(it)]
-        unfit = _with_holders(copied, met.values())
-        insides |= {id(getattr(it, "__dict__", None)) for it in copied}
-        fit = {key: it for key, it in fit.items() if id(it) not in unfit and id(it) not in insides}
-        if not fit:
-            return Note(None, {})
+        links = cache(partial(_links, met.values()))
+        unfit = _closure(map(id, copied), links().holders) if copied else set()
+        unfit |= insides | {id(getattr(it, "__dict__", None)) for it in copied}
+        if not (fit := {key: it for key, it in fit.items() if id(it) not in unfit}):
+            return Note(None, {}, {}, {}, {})
         self._images[token := uuid4().hex] = {key: self._box(it) for key, it in fit.items()}
         for old in list(self._images)[:-IMAGES]:
             del self._images[old]
-        unsearched = [it for it in met.values() if id(it) in self._unsearched]
-        unnamed = _with_holders(unsearched, met.values())
-        names = {key: self._name_of(it) for key, it in fit.items() if id(it) not in unnamed}
-        return Note(token, {key: name for key, name in names.items() if name})
+        names = {key: name for key, it in fit.items() if (name := self._name_of(it))}
+        if not (older := [key for key, it in fit.items() if key in names or self._is_view(it)]):
+            return Note(token, {}, {}, {}, {})
+        holders, members = links()
+        unnamed = _closure(self._unsearched.keys() & map(id, met.values()), holders)
+        of_hooks = _closure(map(id, hooks), members)
+        digests = {key: self._digest(fit[key]) for key in older if id(fit[key]) not in of_hooks}
+        for _, sharing in groupby(
+            sorted((fit[key] for key in digests if key[0]), key=layout.storage_id),
+            layout.storage_id,
+        ):
+            for one, other in pairwise([*(ids := list(map(id, sharing))), ids[0]]):
+                holders[one].append(other)  # they are filled together, or not at all
+        above = _closure((id(fit[key]) for key in digests), holders)
+        return Note(
+            token,
+            {key: name for key, name in names.items() if id(fit[key]) not in unnamed},
+            digests,
+            {key: id(it) for key, it in fit.items() if id(it) in above},
+            {key: holders.get(key, []) for key in above},
+        )
 
     def release(self) -> None:
         """Lets go of those that nothing else holds."""
@@ -132,7 +166,42 @@ class Identities:
     def find(self, note: Note) -> dict[Key, Any]:
         named = {key: self._named[name] for key, name in note.names.items() if name in self._named}
         found = {key: box.get() for key, box in self._images.get(note.token or "", named).items()}
-        return {key: it for key, it in found.items() if _can_fill(it)}
+        found = {key: it for key, it in found.items() if _can_fill(it)}
+        kept = {
+            key
+            for key in found.keys() & note.digests
+            if self._digest(found[key]) == note.digests[key]
+        }
+        unfit = _closure((note.ids[key] for key in note.digests.keys() - kept), note.holders)
+        return {key: it for key, it in found.items() if note.ids.get(key) not in unfit}
+
+    def _digest(self, it: Any) -> int:
+        """Of its own values, and of which members it has."""
+
+        def label(each: Any) -> Any:
+            if type(each) in ATOMS:
+                return each
+            if isinstance(each, tuple):
+                return list(map(label, each))
+            if isinstance(each, type | FunctionType):
+                return each.__qualname__
+            return self._name_of(each) or self._given.get(id(each)) or id(each)
+
+        access = access_to(it.__class__)
+        assert access
+        if isinstance(it, Tensor):
+            values: Any = it, label(it.grad)
+        elif access.label or type(it) is set:
+            values = label(tuple(access.read(it).items()))
+        else:
+            values = access.read(it)
+        return xxh3_64_intdigest(np.concatenate(to_pieces(values)).data)
+
+    def _is_view(self, it: Any) -> bool:
+        """Of memory that may be from before the loop."""
+        if isinstance(it, Tensor):
+            return layout.storage_id(it) in self._storages
+        return type(it) is np.ndarray and it.base is not None
 
     def _box(self, it: Any) -> _Box:
         box = _Box(it)
@@ -206,17 +275,30 @@ def _is_constant(it: Any) -> bool:
     return isinstance(it, CONSTANT) or digest not in (None, object.__hash__)
 
 
-def _with_holders(objects: list[Any], among: Iterable[Any]) -> set[int]:
-    """The ids of these, and of all that lead to one."""
-    holders, waiting, found = defaultdict(list), list(map(id, objects)), set[int]()
-    for it in among if objects else ():
-        is_code = isinstance(it, type | FunctionType | ModuleType)
-        inside = vars(it).values() if hasattr(it, "__dict__") and not is_code else ()
-        for member in () if is_code else (*gc.get_referents(it), *inside):
-            holders[id(member)].append(id(it))
+class _Links(NamedTuple):
+    """By id."""
+
+    holders: dict[int, list[int]]
+    members: dict[int, list[int]]
+
+
+def _links(objects: Iterable[Any]) -> _Links:
+    links, known = _Links(defaultdict(list), defaultdict(list)), set(map(id, objects))
+    for it in objects:
+        if not isinstance(it, type | FunctionType | ModuleType):
+            inside = vars(it).values() if type(it).__dictoffset__ else ()
+            for member in known.intersection(map(id, (*gc.get_referents(it), *inside))):
+                links.holders[member].append(id(it))
+                links.members[id(it)].append(member)
+    return links
+
+
+def _closure(first: Iterable[int], links: Mapping[int, list[int]]) -> set[int]:
+    waiting, found = list(first), set[int]()
     while waiting:
-        found.add(key := waiting.pop())
-        waiting += holders.pop(key, ())
+        if (key := waiting.pop()) not in found:
+            found.add(key)
+            waiting += links.get(key, ())
     return found
 
 

@@ -95,7 +95,8 @@ class Saver:
         self._loaders = {path: it for path, it in roots.items() if isinstance(it, DataLoader)}
         self._contents.add((f"{at}.generator", it.generator) for at, it in self._loaders.items())
         self._contents.built.update({id(it): it for it in alive if isinstance(it, nn.Module)})
-        self._contents.graphs.exempt(it for it in all_instances(Tensor) if type(it) is Tensor)
+        tensors = [it for it in all_instances(Tensor) if type(it) is Tensor]
+        self._contents.graphs.exempt(tensors)
         adopt_kin(self._contents, alive, self._storages)
         self.trained = self._contents.trained
         self.strangers = Strangers(alive, self._is_saved)
@@ -110,7 +111,7 @@ class Saver:
         self._contents.handles.on_hook = self._late.note
         self.outsiders = outsiders = Outsiders(flags.guard_here)
         self._contents.handles.on_handle = outsiders.adding
-        self._contents.identities.name_all(self._contents.originals.first, self._contents.paths)
+        self._contents.identities.name_all(self._contents.originals.first, tensors)
         self._bulk.check()
         self.own = [*GLOBALS.values(), Entry(flags.get, flags.load)]
         self.own.append(Entry(outsiders.get, outsiders.load))
