@@ -115,6 +115,8 @@ class Contents:
         self.edges: list[tuple[str, Any]] = []  # the code and the trainers that it holds
         self.trainers: set[int] = set()  # by id
         self.reached: set[int] = set()  # likewise
+        self._held_locals: set[int] = set()  # those of them that save all that can be pickled
+        self.read: set[str] = set()  # the names of the attributes that the code found reads
         self.helpers: set[int] = set()  # the trainers that it holds other than through a hook
         self.companions, self._ties, self.originals = Companions(), Ties(), Originals()
         self.identities = Identities(self.paths)
@@ -170,6 +172,7 @@ class Contents:
                 self._add_tensor(path, it)
             if isinstance(it, threading.local | ContextVar):  # these often hold files and the like
                 self.reached.add(id(it))
+                self._held_locals.add(id(it))
             self._fsdps |= training.tables_of_fsdp(it)
             waiting += ((f"{path}.fsdp[{n}]", of) for n, of in enumerate(training.fsdp_parts(it)))
             waiting += (members := list(_members(path, it, access, held)))
@@ -209,7 +212,7 @@ class Contents:
         plain = [(path, it) for path, it in tensors if layout.is_plain(it) and layout.has_bits(it)]
         self.addresses = {address: path for path, it in plain[::-1] if (address := it.data_ptr())}
         changes = {
-            path: self._savable(change) if id(it) in self.reached else change
+            path: self._savable(it, change) if id(it) in self.reached else change
             for path, (it, access, fields) in self._given.items()
             if (is_whole := path in self._whole) or not _holds_just(it, fields)
             if (change := _all(access.read(it)) if is_whole else _change(fields, access.read(it)))
@@ -252,8 +255,11 @@ class Contents:
         records = [record(None, tensor) for tensor in pickler.tensors]
         records += [record(*each) for each in tensors if not layout.is_hollow(each[1])]
         memo = sorted(pickler.memo.copy().values(), key=itemgetter(0))
-        hooks = [hook for _, new in hooks_among(added) for hook in new.values()]
-        return text, records, self.identities.note(memo, pickler.tensors, hooks)
+        used = [hook for _, new in hooks_among(added) for hook in new.values()]
+        for it, new in added:
+            if isinstance(it, nn.Module) and id(it) not in self.reached and new is not it:
+                used += [value for name, value in new.items() if name in self.read]
+        return text, records, self.identities.note(memo, pickler.tensors, used)
 
     @torch.no_grad()
     def set(self, saved: Saved, shown: Mapping[str, list[Tensor]]) -> list[tuple[Any, Any]]:
@@ -311,10 +317,12 @@ class Contents:
         self.handles.note_load(hooks, present)
         return swaps
 
-    def _savable(self, change: Change) -> Change:
+    def _savable(self, it: Any, change: Change) -> Change:
+        pickler = _Pickler if id(it) in self._held_locals else _DataPickler
+
         def can_save(value: Any) -> bool:
             try:
-                _DataPickler(io.BytesIO(), self).dump(value)
+                pickler(io.BytesIO(), self).dump(value)
             except Exception as error:
                 raise_if_handlers(error)
                 return False

@@ -14,6 +14,7 @@ from types import TracebackType
 from typing import Any
 
 import numpy as np
+import torch
 import torch.distributed as dist
 
 from timeweave.client.loop import Loop, joined, read_steps
@@ -192,6 +193,7 @@ class Job:
         """Yields a list, which is then given whether the step counts."""
         outcome: list[bool] = []
         self._group._family.is_applying = False
+        has_gradients = torch.is_grad_enabled()
         try:
             with self._calling():
                 yield outcome
@@ -200,6 +202,7 @@ class Job:
                 if not saver.state.step:
                     training.compare_weights(saver.trained)
         except CollectiveError as error:
+            torch.set_grad_enabled(has_gradients)
             loop.fail(error)
             outcome.append(False)
         else:

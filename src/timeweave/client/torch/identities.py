@@ -4,8 +4,8 @@ The program may have other names for those. A process remembers the objects of i
 spare finds those from before the loop by their paths from the program's variables. An object is
 filled only if all that it holds is filled too, or is constant, so no copy takes a member's place.
 
-One from before the loop is used only if it is as it was, or belongs to a hook. The loop may have
-changed it under a condition that no load puts back, and would then not repeat that change.
+One from before the loop is taken only if it is as it was, or if a hook holds it or a module reads
+it. The loop may have changed it under a condition that no load puts back, and not repeat that.
 """
 
 from __future__ import annotations
@@ -116,10 +116,8 @@ class Identities:
             elif not set(map(type, gc.get_referents(it))) <= ATOMS:
                 self._unsearched[id(it)] = _Box(it)
 
-    def note(
-        self, memo: Iterable[tuple[int, Any]], tensors: list[Tensor], hooks: list[Any]
-    ) -> Note:
-        """Of a pickle that has just been made, with these hooks in it."""
+    def note(self, memo: Iterable[tuple[int, Any]], tensors: list[Tensor], used: list[Any]) -> Note:
+        """Of a pickle that has just been made. `used` has its hooks, and what modules read."""
         met = {(False, n): it for n, it in memo if type(it) not in ATOMS}
         insides = {id(vars(it)) for it in met.values() if _is_usual(it)}
         met = {key: it for key, it in met.items() if not isinstance(it, Tensor)}
@@ -139,8 +137,8 @@ class Identities:
             return Note(token, {}, {}, {}, {})
         holders, members = links()
         unnamed = _closure(self._unsearched.keys() & map(id, met.values()), holders)
-        of_hooks = _closure(map(id, hooks), members)
-        digests = {key: self._digest(fit[key]) for key in older if id(fit[key]) not in of_hooks}
+        needed = _closure(map(id, used), members)
+        digests = {key: self._digest(fit[key]) for key in older if id(fit[key]) not in needed}
         for _, sharing in groupby(
             sorted((fit[key] for key in digests if key[0]), key=layout.storage_id),
             layout.storage_id,

@@ -42,7 +42,8 @@ class Repeats:
 
         def count(owner: nn.Module, name: str, part: Any) -> None:
             if not torch.compiler.is_dynamo_compiling():
-                self._added[name] += part is not None
+                path = self._paths.get(id(owner))
+                self._added[(path, name) if path else name] += part is not None
 
         with (
             nn.modules.module.register_module_module_registration_hook(count),
@@ -80,15 +81,21 @@ class Repeats:
         lacking = gained - self._parts() if gained else Counter()
         passing = self._added.copy()  # hooks that this try has added, and removed again
         for part in (self._parts() - self._first).elements() if lacking else ():
-            passing[part.name] -= 1
-        for kind, name, owner in lacking.elements():
-            passing[name] -= 1
-            if passing[name] < 0:
+            passing[self._key(part)] -= 1
+        for part in lacking.elements():
+            passing[key := self._key(part)] -= 1
+            if passing[key] < 0:
+                kind, name, owner = part
                 raise InputError(
                     f"step {self._number} added the {kind} {name} to {owner} before a failure, but "
                     "not when it was repeated: add it before the loop, or decide by step.number or "
                     "by a flag on a module"
                 )
+
+    def _key(self, part: _Part) -> object:
+        """Under which it is counted as it is added. A new owner has no path by then."""
+        has_path = any(self._paths[id(it)] == part.owner for it in self._trained)
+        return (part.owner, part.name) if has_path and part.kind in TABLES.values() else part.name
 
     def _parts(self) -> Counter[_Part]:
         return Counter(part for it in self._trained for part in self._of(self._paths[id(it)], it))

@@ -1,0 +1,129 @@
+"""Ordinary loops that a `Job` once trained to wrong weights, or still does, in one process."""
+
+import threading
+from contextlib import suppress
+
+import pytest
+
+from tests.torch_backend import test_repeats
+from tests.torch_backend.test_bystanders import Table
+from tests.torch_backend.test_saving import load, save, torch
+from tests.torch_backend.test_unnamed import saver_of
+from timeweave import CollectiveError, InputError
+
+nn, pytestmark, steps = torch.nn, test_repeats.pytestmark, test_repeats.steps
+CALLS = [0]
+
+
+class Learner:
+    tokens, phase, samples = 0, None, None
+
+    def __init__(self):
+        self.model = nn.PReLU()
+        self.optimizer = torch.optim.SGD(self.model.parameters())
+        self.model.register_forward_hook(self.hook)
+
+    def hook(self, *_):
+        return self.tokens, self.phase
+
+    def begin(self):
+        self.phase, self.samples = 1, [1]
+
+
+def test_a_spare_gets_a_trainers_attribute_that_began_on_its_class():
+    saver = saver_of((learner := Learner()).model)
+    learner.tokens += 10
+    learner.begin()
+    images = save(saver)
+    del learner, saver
+    load(saver_of((spare := Learner()).model), images)
+    assert (spare.model(torch.ones(())), spare.samples) == ((10, 1), [1])
+
+
+def test_another_modules_layer_does_not_stand_for_a_lost_one_of_its_name(steps):
+    model = nn.Sequential()
+    add = test_repeats.once(lambda: model.append(nn.Tanh()))
+    with pytest.raises(InputError, match="step 0 added the layer 0"):
+        for step in steps({0: 0}, model=model):
+            with step:
+                add()
+                nn.Sequential(nn.Identity())
+
+
+def test_a_packages_object_in_a_modules_thread_local_is_put_back(steps, monkeypatch):
+    monkeypatch.setattr(pytest, "Table", Table, raising=False)  # where a pickle looks for it
+    model = nn.Identity()
+    model.local = threading.local()
+    for step in steps({1: 1}, model=model):
+        with step:
+            if not step.number:
+                model.local.table = Table()
+            model.local.table.add(step.number)
+    assert model.local.table.rows == [0, 1, 2]
+
+
+class Noise:
+    def __init__(self):
+        self.level = 0
+
+
+class Noisy(nn.Module):
+    def forward(self):
+        return self.noise.level
+
+
+def test_an_older_object_that_a_module_reads_keeps_its_other_name():
+    def run(images):
+        noise = Noise()
+        saver = saver_of(model := Noisy())
+        if not images:
+            model.noise, noise.level = noise, 1
+            images, noise.level = save(saver), 5
+        load(saver, images)
+        noise.level += 1
+        assert model() == 2
+        return images
+
+    run(run(None))
+
+
+def test_a_failure_does_not_leave_gradients_off(steps):
+    errors, modes = [CollectiveError("lost")], []
+    with torch.enable_grad():
+        for step in steps({}, model=nn.Identity()):
+            with step:
+                modes.append(torch.is_grad_enabled())
+                torch.set_grad_enabled(False)
+                while errors:
+                    raise errors.pop()
+                torch.set_grad_enabled(True)
+    assert modes == [True] * 4
+
+
+class Counting:
+    def __getitem__(self, _):
+        CALLS[0] += 1
+        return CALLS[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no code names the method")
+def test_a_global_that_a_special_method_changes_is_put_back():
+    model, counting = nn.Identity(), Counting()
+    model.register_forward_hook(lambda *_: counting[0])
+    with suppress(InputError):
+        images, first = save(saver := saver_of(model)), model(0)
+        load(saver, images)
+        assert model(0) == first
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="it still counts as an unnamed module")
+def test_the_loop_may_add_and_train_a_layer_that_was_built_before_it(steps):
+    model, block = nn.Sequential(nn.PReLU()), nn.Linear(1, 1)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    for step in steps({}, model=model, optimizer=optimizer):
+        with step:
+            if step.number == 1:
+                optimizer.add_param_group({"params": model.append(block)[1].parameters()})
+            model(torch.ones(1)).sum().backward()
+        optimizer.step()
+    assert model[1] is block
