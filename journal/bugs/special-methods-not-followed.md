@@ -1,0 +1,9 @@
+# The globals of some functions that a pass calls are not put back
+
+**Found by** a tester, which is a model, on real processes. A spare had their first values, with no error.
+
+**Cause.** The search follows methods by their names. It skips special methods such as `__getitem__`, `__init__` and `__enter__`, a named object's methods, and a class's attribute that the loop first sets.
+
+**Open.** No fix was tried.
+
+**Test.** `test_a_global_that_a_special_method_changes_is_put_back` in `tests/torch_backend/test_ordinary_loops.py`, which is expected to fail.
