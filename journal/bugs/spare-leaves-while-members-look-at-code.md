@@ -8,6 +8,8 @@ Found by a tester, a model that had written none of the code.
 
 **Fix.** It shows so from before the first look until it asks to enter the next run.
 
-**Open.** The looks are as slow as before: the tester saw 13 s and 27 s. They count towards [the 20 s after the first run](spare-quits-between-runs.md).
+The looks had also stopped the job for 13 s with 60,000 objects, and for 27 s with a transposed array of 512 MiB. They now work out each kind of object once, and hash each array once, in place. The tester's script then showed 1.8 s and 0.5 s.
 
-**Test.** `test_a_spare_stays_while_the_members_are_slow_to_look_at_their_code` in `tests/client/simulation/test_runs.py`.
+**Open.** The looks count towards [the 20 s after the first run](spare-quits-between-runs.md).
+
+**Test.** `test_a_spare_stays_while_the_members_are_slow_to_look_at_their_code` in `tests/client/simulation/test_runs.py`, and `test_a_look_works_out_a_kind_of_object_once_and_hashes_an_array_once_in_place` in `tests/client/test_likeness.py`.

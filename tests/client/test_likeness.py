@@ -1,12 +1,15 @@
 """Functions are judged by the globals that they read, and by no others."""
 
 import argparse
+import inspect
 import logging
 from dataclasses import dataclass
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
+from timeweave.client import contents as looking
 from timeweave.client.contents import MAX_OBJECTS, contents
 from timeweave.client.likeness import likeness
 
@@ -71,6 +74,15 @@ def test_a_change_inside_an_object_counts_if_it_can_be_read(change, is_seen):
     before = contents(apply)
     change(options)
     assert (contents(apply) != before) == is_seen
+
+
+def test_a_look_works_out_a_kind_of_object_once_and_hashes_an_array_once_in_place(monkeypatch):
+    samples, table = [argparse.Namespace(rate=it) for it in range(1000)], np.ones((3, 5)).T
+    monkeypatch.setattr(inspect, "getattr_static", lookup := Mock(wraps=inspect.getattr_static))
+    monkeypatch.setattr(looking, "xxh3_64_intdigest", digest := Mock(return_value=0))
+    contents(lambda: (samples[0].rate, table.size))
+    assert lookup.call_count < 100
+    assert [np.shares_memory(call.args[0], table) for call in digest.call_args_list] == [True]
 
 
 def test_what_is_too_large_to_look_at_counts_as_changed():

@@ -26,21 +26,26 @@ from timeweave.client.state import State
 MAX_OBJECTS, MAX_BYTES = 1 << 18, 1 << 30  # which bound the time that a look takes
 ATOMS = int, float, complex, str, bytes, np.number, np.bool_, range
 
+Field = tuple[str, tuple[object, ...]]  # an attribute's name, and its value if that is the class's
+Fields = dict[tuple[object, ...], list[Field]]  # by a class, and the names that its object has
+
 
 def contents(code: object) -> object:
     """Equal to an earlier result only if nothing has changed, and there is not too much to see."""
     names = {"__call__", "__getitem__", "__getattr__", "__iter__", "__next__"}
     try:
         while True:
-            count, found = len(names), _look(code, names)
+            count, (found, arrays) = len(names), _look(code, names)
             if len(names) == count:
-                return found
+                return found + list(map(_digest, arrays))
     except Exception:  # too much, a proxy that cannot be read, or a change by another thread
         return object()
 
 
-def _look(code: object, names: set[str]) -> list[object]:
-    """Adds to `names` those in the functions that it meets."""
+def _look(code: object, names: set[str]) -> tuple[list[object], list[np.ndarray]]:
+    """Adds to `names` those in the functions that it meets. The arrays have yet to be read."""
+    arrays: list[np.ndarray] = []
+    fields: Fields = {}
     found: list[object] = []
     queue: list[Any] = [code]
     places: dict[int, int] = {}
@@ -52,23 +57,24 @@ def _look(code: object, names: set[str]) -> list[object]:
             found.append([places[id(value)]])
         else:
             places[id(value)] = len(found)
-            queue += _inside(value, names)
+            queue += _inside(value, names, fields)
             found.append((kind, len(queue)))
             if issubclass(kind, np.ndarray) and (value.flags.writeable or kind is not np.memmap):
                 size_bytes += value.nbytes
-                if size_bytes <= MAX_BYTES:
-                    found.append((value.shape, xxh3_64_intdigest(_bytes_of(value))))
+                arrays.append(value)
         if len(queue) > MAX_OBJECTS or size_bytes > MAX_BYTES:
             raise OverflowError
-    return found
+    return found, arrays
 
 
-def _bytes_of(array: np.ndarray) -> bytes | memoryview:
-    flat = np.ascontiguousarray(array).reshape(-1)
-    return flat.tobytes() if flat.dtype.hasobject else flat.view(np.uint8).data
+def _digest(array: np.ndarray) -> object:
+    is_turned = array.flags.f_contiguous
+    flat = np.ascontiguousarray(array.T if is_turned else array).reshape(-1)
+    data = flat.tobytes() if flat.dtype.hasobject else flat.view(np.uint8).data
+    return array.shape, is_turned, xxh3_64_intdigest(data)
 
 
-def _inside(value: Any, names: set[str]) -> Iterable[object]:
+def _inside(value: Any, names: set[str], fields: Fields) -> Iterable[object]:
     kind = type(value)
     if kind is FunctionType:
         if is_a_librarys(value):
@@ -87,14 +93,24 @@ def _inside(value: Any, names: set[str]) -> Iterable[object]:
         return value
     if issubclass(kind, State | Logger) or str(kind.__module__).startswith("timeweave."):
         return ()
-    return _attributes(value, names)
+    return _attributes(value, names, fields)
 
 
-def _attributes(value: Any, names: set[str]) -> Iterable[object]:
+def _attributes(value: Any, names: set[str], fields: Fields) -> Iterable[object]:
     kind = type(value)
     own: Mapping[str, object] = {}
     with suppress(AttributeError):
         own = object.__getattribute__(value, "__dict__")
+    key = id(value if issubclass(kind, ModuleType | type) else kind), *own
+    if key not in fields:
+        fields[key] = list(_fields(value, own, names))
+    for name, shared in fields[key]:
+        held = shared[0] if shared else own[name]
+        yield getattr(value, name, None) if type(held) is MemberDescriptorType else held
+
+
+def _fields(value: Any, own: Mapping[str, object], names: set[str]) -> Iterable[Field]:
+    kind = type(value)
     if issubclass(kind, ModuleType | type):
         taken = set() if _is_installed(value) else names.intersection(own)
     elif _is_installed(kind):
@@ -103,7 +119,7 @@ def _attributes(value: Any, names: set[str]) -> Iterable[object]:
         taken = names.intersection(chain(own, *map(vars, kind.__mro__)))
     for name in sorted(taken):
         held = inspect.getattr_static(value, name, None)
-        yield getattr(value, name, None) if type(held) is MemberDescriptorType else held
+        yield name, () if name in own and own[name] is held else (held,)
 
 
 def _is_installed(owner: ModuleType | type) -> bool:

@@ -53,3 +53,15 @@ def test_a_job_goes_on_if_all_members_restart_after_a_spare_has_taken_a_rank(hos
         job.run(2)
         job.make_steps(3, within_s=30)
         assert job.loads
+
+
+def test_a_spare_outlasts_members_that_start_long_after_their_new_agents():
+    with sharded() as job:
+        job.may_load, lost = True, job.ranks[:-1]
+        for rank in lost:
+            strike(job, "crash", rank.host, 2)
+            job.end(rank)
+        job.run(22)
+        job.ranks[:-1] = [job.new_rank(rank.id) for rank in lost]
+        job.make_steps(3)
+        assert not any(rank.end for rank in job.ranks)

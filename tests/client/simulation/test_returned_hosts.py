@@ -1,5 +1,7 @@
 """A new process stands for the one that was launched as the same, whatever rank that one held."""
 
+import pytest
+
 from tests.client.simulation.sharded import sharded, strike
 
 
@@ -20,6 +22,23 @@ def test_the_wait_for_a_holder_that_was_a_spare_ends_when_it_has_rebooted():
         job.may_load = True
         job.make_steps(3, within_s=30)
         assert job.loads
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a paused rank may outlive its agent")
+def test_so_it_does_if_nothing_starts_the_rebooted_hosts_rank_again():
+    with sharded(spares=2) as job:
+        job.freeze([job.cluster.agents["h1"], job.ranks[1]])
+        strike(job, "kill", "h0")
+        job.run(10)
+        job.cluster.agents["h1"].die()
+        job.end(job.ranks[1])
+        job.cluster.start_agent("h1")
+        job.may_load = True
+        is_prompt = job.run(40, lambda: job.loads)
+        job.make_steps(3)
+        assert job.loads
+        if not is_prompt:
+            raise TimeoutError
 
 
 def test_a_new_process_is_not_taken_for_a_paused_neighbour_that_holds_its_number():

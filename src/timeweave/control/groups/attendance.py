@@ -253,12 +253,16 @@ class Attendance:
         return {rank for rank in alive - made if rank not in seen}
 
     def is_deserted(self, record: Record | None) -> bool:
-        """Whether most hosts' agents say that their ranks have left. Silent ones may come back."""
+        """Whether most hosts' agents say that their ranks have left. Silent ones may come back.
+
+        So may all, if every such agent is new: none then saw the job end in an error.
+        """
         if not record:
             return False
         old = record.membership
-        left = sum(self._sightings.holdings(each.host, old.group) == [] for each in old.members)
-        return 2 * left > len(old.members)
+        left = [it for it in old.members if self._sightings.holdings(it.host, old.group) == []]
+        is_seen = any(self._deaths.is_latest(it.host, it.incarnation) for it in left)
+        return is_seen and 2 * len(left) > len(old.members)
 
     def still_running(
         self, record: Record, joins: Sequence[Join], signs: Sequence[Join]
