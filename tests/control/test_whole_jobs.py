@@ -161,6 +161,15 @@ def test_collecting_treats_a_job_whole(service):
     assert service.command("schedule", "collect", *given, "--keep", 1) == {"collected": []}
 
 
+def test_making_room_is_not_stopped_by_a_group_that_never_changes(service):
+    given = [versions_of(submit(service, size, 1)) for size in (2, 4, 8, 16)]
+    service.settle()
+    collected = set(service.command("schedule", "collect", "--keep", 1)["collected"])
+    assert set(given[0]) - set(given[3]) <= collected and collected.isdisjoint(given[2])
+    service.command("schedule", "rollback", "train")
+    assert sizes_of(shown(service)) == [1, 8]
+
+
 def test_the_leader_deletes_no_version_that_a_submit_gave_out(service, monkeypatch):
     trims, trim = [], versions.Versions.trim
 

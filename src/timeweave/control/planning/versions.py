@@ -74,13 +74,13 @@ class Versions:
         chosen = set(request.versions or self._by_version()) - in_use
         unused = [version for version in self._by_version() if version in chosen]
         kept = set(unused[max(0, len(unused) - request.keep) :])
-        if request.keep and not request.versions:  # it is making room, and means to spare rollbacks
-            kept |= self._previous()
         wholes = (
             *self._catalog.answers.values(),
             *(it.earlier for it in self._catalog.jobs.values()),
         )
         kept.update(*[it.versions for it in wholes if not kept.isdisjoint(it.versions)])
+        if request.keep and not request.versions:  # it is making room, and means to spare rollbacks
+            kept |= self._previous()
         return self._delete([version for version in unused if version not in kept])
 
     async def trim(self) -> None:
