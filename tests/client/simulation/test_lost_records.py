@@ -209,6 +209,31 @@ def test_steps_and_subgroups_go_on_from_a_generation_that_the_backup_lacks(was_r
         assert all(list(numbers) == sorted(set(numbers)) for numbers in zip(*seen, strict=True))
 
 
+def test_no_generation_comes_twice_though_a_later_backup_has_more_resumptions():
+    def work(group):
+        seen = []
+        for _ in range(3):
+            stage.sleep(20)
+            group.reform()
+            seen.append(group.generation)
+            with group.subgroup(range(3)) as subgroup:
+                subgroup.barrier()
+        return seen
+
+    with staged(3) as stage:
+        programs = stage.launch(work, range(3))
+        stage.kernel.run(3)
+        backups = [dict(stage.cluster.entries)]
+        stage.cluster.restart_agent("h1", away_s=1)
+        stage.kernel.run(9)
+        backups.append(dict(stage.cluster.entries))
+        for backup in backups:
+            stage.kernel.run(20)
+            restore(stage.cluster, backup)
+        for seen in stage.results(programs):
+            assert seen == sorted(set(seen))
+
+
 @pytest.mark.parametrize("is_back", [False, True], ids=["silent", "left out"])
 def test_no_part_of_a_launch_goes_on_from_such_a_generation(is_back):
     """Ranks 0 and 1 have gone on again without the others, who ask from the generation before."""

@@ -63,7 +63,8 @@ def objection(record: Record, joins: Sequence[Join]) -> Wait | None:
 def caught_up(record: Record, joins: Sequence[Join]) -> Record | None:
     """Rule 4: the record of that generation. It has the same members, and is owed no verdict.
 
-    One on a subgroup's step may have been lost, so nobody may be asking for that.
+    One on a subgroup's step may have been lost, so nobody may be asking for that. Every earlier
+    generation counts as a reform, so that the ranks' next number is one that they have never had.
     """
     old, generations = record.membership, {join.generation for join in joins}
     everybody = set(range(record.launch_size))
@@ -76,7 +77,7 @@ def caught_up(record: Record, joins: Sequence[Join]) -> Record | None:
     if (generation := generations.pop()) <= old.generation:
         return None
     membership = replace(old, generation=generation)
-    return replace(record, membership=membership, tickets=frozenset(), resumed=0)
+    return replace(record, membership=membership, tickets=frozenset(), resumed=0, resumptions=0)
 
 
 async def is_confirmed(whole: Record, sightings: Sightings, archive: Archive) -> bool:
