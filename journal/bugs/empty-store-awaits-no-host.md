@@ -11,5 +11,5 @@ While the store has seen fewer, grants wait for its other undrained hosts. A cou
 
 **Cost.** If a host is gone for good after such a restore, those that never had an agent must be drained with it. The error names them all. A plain restart waits for nothing more.
 
-**Left.** The count misses a host whose first agent started after every host that is heard had fallen silent, and a host's first agent after the restore can make up for a missing one.
+**Left.** The count misses a host whose first agent started after every host that is heard had fallen silent. [Two further gaps](count-of-hosts-ends-wait-early.md) are closed.
 A host that is drained, or not in the restored topology, is not waited for.

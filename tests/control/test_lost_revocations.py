@@ -22,8 +22,10 @@ from timeweave.errors import Unavailable
 from timeweave.remote import credentials
 from timeweave.remote.admin import Drain
 from timeweave.remote.connection import Controllers, Refused
+from timeweave.remote.messages import Registration
 from timeweave.remote.rendezvous import PATH, Answer, Join
 from timeweave.remote.statedir import REVOCATIONS, StateDir
+from timeweave.remote.telemetry import Counters, Heartbeat
 from timeweave.testbed import launch
 
 RANK = """
@@ -287,6 +289,33 @@ def test_an_empty_store_waits_for_as_many_hosts_as_the_lost_one_had_seen(tmp_pat
                 admits(lost.bob, timeout_s=3)
     with lost.service.running():
         lost.beat(1, 2, 0)  # the other hosts have never had an agent
+        assert (admits(lost.bob), admits(lost.ann)) == (False, True)
+
+
+def test_a_host_counts_only_once_it_has_told_what_it_remembers(tmp_path, short_hearing):
+    lost = Revoked(tmp_path, [0], has_backup=False)
+    with lost.service.running():
+        lost.beat(1, 2)
+        beat = Heartbeat(Registration(lost.service.hosts[0], 1, "127.0.0.1", 1), Counters())
+        lost.memories[0].fill_in(beat)
+        assert lost.service.call("POST", "/v1/agents/heartbeat", beat)["asks"]
+        assert not lost.admits_bob()
+        lost.beat(0)
+        assert (admits(lost.bob), admits(lost.ann)) == (False, True)
+
+
+@pytest.mark.parametrize("hosts", [(1, 2, 3), (3, 1, 2)], ids=["last", "first"])
+def test_a_new_host_does_not_make_up_for_a_missing_one(tmp_path, short_hearing, hosts):
+    lost = Revoked(tmp_path, [0], has_backup=False)
+    lost.memories.append(Witness())
+    for is_lost_again in False, False, True:
+        if is_lost_again:
+            shutil.rmtree(tmp_path / "data")
+        with lost.service.running():
+            lost.beat(*hosts)
+            assert not lost.admits_bob()
+    with lost.service.running():
+        lost.beat(*hosts, 0)
         assert (admits(lost.bob), admits(lost.ann)) == (False, True)
 
 

@@ -12,7 +12,7 @@ controllers start, every agent testifies to what it remembers:
 4. Grants wait until every host has had its chance. After a restore, or on empty disks, older ones
    wait for every host that has had an agent, unless it is drained. So they do in every era if the
    cluster's folder takes no notes, since one silent host may be all that knows of a snapshot.
-   If a lost history had seen agents on more hosts, they also wait for those that this one has not.
+   While a host that a lost history had seen may be missing, they wait for all that are unheard.
 5. Rule 3 needs half of a generation to know of a later one. So a group that has shrunk does not
    shrink again before then.
 """
@@ -63,11 +63,21 @@ class _Hearing(msgspec.Struct):
     marks: dict[str, int] = {}  # by host, a revision that it has shown that it knows
     exempt: tuple[str, ...] = ()  # the earlier eras since a restore, whose grants need not wait
     lost_agents: int = 0  # while `is_restored`: on how many hosts a lost history had seen one
+    former: set[int] = set()  # the hashes of those hosts that are known to be among them
 
     def suspect_restore(self) -> None:
         self.is_restored, self.exempt = True, ()
 
-    def followed(self, era: Era, launches: Iterable[int], agents: Iterable[str]) -> _Hearing:
+    @property
+    def total(self) -> int:
+        return len(self.former) + self.missing
+
+    @property
+    def missing(self) -> int:
+        """How many of a lost history's hosts are not known by name."""
+        return max(0, self.lost_agents - len(self.former))
+
+    def followed(self, era: Era, launches: Iterable[int], agents: Collection[str]) -> _Hearing:
         """Another start settles none of its doubts."""
         inherited = dict.fromkeys(launches, True)
         doubted = filter(self.inherited.get, inherited)
@@ -76,12 +86,17 @@ class _Hearing(msgspec.Struct):
         is_restored = era.is_restore or self.is_restored
         doubts = inherited, self.number + 1, since, set(agents), forgot, is_restored
         exempt = (*self.exempt, self.era) if self.is_restored and not era.is_restore else ()
-        kept = self.marks, exempt[-KEPT_ERAS:], self.lost_agents
+        former = self.former if self.is_restored else set(map(_hash, agents))
+        kept = self.marks, exempt[-KEPT_ERAS:], self.lost_agents, former
         return _Hearing(era.token, False, set(), *doubts, *kept)
 
 
+def _hash(name: str) -> int:
+    return xxh3_64_intdigest(name.encode())
+
+
 def _key(group: str) -> int:
-    return xxh3_64_intdigest(launch_name(group).encode())
+    return _hash(launch_name(group))
 
 
 class Witnesses:
@@ -115,7 +130,7 @@ class Witnesses:
     @property
     def agent_count(self) -> int:
         """On how many hosts one has run, for the agents to remember."""
-        return max(len(self._agents()), self._hearing.lost_agents)
+        return len(self._agents()) + self._hearing.missing
 
     async def load(self) -> None:
         keys = LINEAGE_KEY, HEARING_KEY
@@ -150,19 +165,20 @@ class Witnesses:
 
     async def judge(self, host: str, testimony: Testimony) -> None:
         """Rule 1."""
-        is_news = not self.epoch or testimony.agents > self.agent_count
-        if not (is_news and await self._lacks(testimony)):
+        hearing = self._hearing
+        is_known = _hash(host) in hearing.former and testimony.agents <= hearing.total
+        if (self.epoch and is_known) or not await self._lacks(testimony):
             return
-        if testimony.agents > self.agent_count:
-            self._hearing.lost_agents = testimony.agents
-            self._hearing.suspect_restore()
-            self._save()
+        hearing.former.add(_hash(host))
+        if testimony.agents > hearing.total:
+            hearing.lost_agents = testimony.agents
+            hearing.suspect_restore()
         if not self.epoch:
             log.warning("the store lacks changes that a host remembers", extra={"host": host})
             self._write(EPOCH_KEY, epoch := new_epoch()[EPOCH_KEY])
             self.epoch = epoch.decode()
-            self._hearing.suspect_restore()
-            self._save()
+            hearing.suspect_restore()
+        self._save()
 
     def note_heard(self, host: str, mark: Mark | None) -> bool:
         """Returns whether that is news."""
@@ -226,9 +242,9 @@ class Witnesses:
             await asyncio.sleep(LOOK_S)
 
     def _awaited(self) -> list[str]:
-        awaited, seen = self._hearing.awaited, self._agents()
-        if len(seen) < self._hearing.lost_agents:
-            awaited = awaited.union(host.name for host in self._hosts() if host.name not in seen)
+        awaited, heard = self._hearing.awaited, self._hearing.heard
+        if self._hearing.missing:
+            awaited = awaited.union(host.name for host in self._hosts() if host.name not in heard)
         return sorted(filter(self._is_in_service, awaited))
 
     def _has_recalled(self) -> bool:
