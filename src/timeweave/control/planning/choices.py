@@ -64,7 +64,10 @@ class Choices(Desk):
         async with AsyncExitStack() as files:
             plans = [await self._carry(files, name, it, len(olds) > 1) for it in olds]
             self._require_topology(topology)
-            return change.once(subject_of(name), lambda: self._pin(name, whole, plans, as_previous))
+            unlisted = not whole and self._may_have_led_groups(name, version)
+            return change.once(
+                subject_of(name), lambda: self._pin(name, whole, plans, as_previous, unlisted)
+            )
 
     def _whole(self, name: str, version: str, as_previous: bool) -> Answer | None:
         """All that this version stands for in that job. None if it is only one call's."""
@@ -85,6 +88,11 @@ class Choices(Desk):
         others = list(answers.named(version).values())
         has_groups = any(it.shape or it.partial for it in others)
         return self._agreed(others) if has_groups and not self._has_had(name, version) else None
+
+    def _may_have_led_groups(self, name: str, version: str) -> bool:
+        """In another job, under release 0.5."""
+        others = self._catalog.answers.named(version).values()
+        return any(it.unlisted for it in others) and not self._has_had(name, version)
 
     def _agreed(self, wholes: list[Answer]) -> Answer:
         """One of those that a version stands for, if they all have the same groups."""
@@ -188,7 +196,12 @@ class Choices(Desk):
         return min(names, default=DEFAULT_JOB)
 
     def _pin(
-        self, name: str, whole: Answer | None, chosen: list[Plan], as_previous: bool
+        self,
+        name: str,
+        whole: Answer | None,
+        chosen: list[Plan],
+        as_previous: bool,
+        unlisted: bool = False,
     ) -> JobInfo:
         """`chosen` has a plan for each of those of `whole`, or else just one."""
         self._planning.refresh()
@@ -199,6 +212,7 @@ class Choices(Desk):
                 raise Refused(now.broken_link(plan), 409)
         answer, plans = (whole, chosen) if whole else self._with_one(name, job, chosen[0])
         answer, lead = replace(answer, plans=tuple(plan.key for plan in plans)), answer.lead
+        answer = replace(answer, unlisted=answer.unlisted or unlisted)
         pinned = [plans[lead], *(it for it in plans if whole and it is not plans[lead])]
         pins = [Pin(it.key, self._assignments.alone(it.demand).basis()) for it in pinned]
         catalog.answers.note(name, answer, printed=True)

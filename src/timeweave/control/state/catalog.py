@@ -114,7 +114,8 @@ class _Answers(Table[Answer]):
     def note_submit(self, job: str, answer: Answer) -> None:
         """Two submits with the same first group may get one version, which then names neither."""
         known = self.get(row := row_of(job, answer.version), Answer())
-        ambiguous = known.ambiguous or (known.printed and self.differ(known, answer))
+        is_rival = known.printed and not known.unlisted  # that one may have had these very groups
+        ambiguous = known.ambiguous or (is_rival and self.differ(known, answer))
         self[row] = replace(answer, printed=True, ambiguous=ambiguous)
 
     def note(self, job: str, answer: Answer, printed: bool = False) -> None:
