@@ -223,6 +223,16 @@ def test_a_spare_is_not_told_of_an_end_if_every_member_dies_between_two_runs():
         assert isinstance(end := job.ends()[0], CollectiveError) and "were lost" in str(end)
 
 
+def test_but_it_is_if_they_have_ended_unannounced_after_an_agents_restart():
+    with staged(4) as stage:
+        (job := Job(stage, changing(nothing))).reach(10)
+        stage.cluster.restart_agent("h0", 0.5)
+        stage.kernel.run(4)
+        for rank in range(3):
+            job.scripts.pop(rank).die()  # as by `os._exit(0)`
+        assert isinstance(job.ends(within_s=30)[0], timeweave.JobEnded)
+
+
 def test_nor_if_they_all_pause_there():
     with staged(4) as stage:
         (job := Job(stage, SETS_A_RATE)).reach(10)

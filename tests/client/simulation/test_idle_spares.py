@@ -65,3 +65,18 @@ def test_a_spare_outlasts_members_that_start_long_after_their_new_agents():
         job.ranks[:-1] = [job.new_rank(rank.id) for rank in lost]
         job.make_steps(3)
         assert not any(rank.end for rank in job.ranks)
+
+
+def test_a_place_whose_processes_restart_in_turn_is_not_split_with_a_drained_host():
+    with sharded(hosts=1, per_host=2, parts=("own",)) as job:
+        strike(job, "drain", "h0")
+        assert job.run(30, lambda: "h0" not in job.present)
+        job.make_steps(2)
+        job.may_load = True
+        for rank in job.ranks[2:]:
+            job.end(rank)
+        for rank in 2, 3:
+            job.run(5)
+            job.ranks[rank] = job.new_rank(rank)
+        job.make_steps(3, within_s=30)
+        assert job.present == ("h1", "h1")

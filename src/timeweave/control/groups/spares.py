@@ -13,6 +13,7 @@ A *place* is the ranks of one host. It moves to another host only whole, so rank
 7. A launch's only place has no other member to hand over the state. So its spares first join as
    *guests*, whose ranks follow the place's, and take it in the next reform.
 8. If no member is left, a process that was started again in one's stead may take its ranks.
+   No other host then takes the rest of that place.
 """
 
 from __future__ import annotations
@@ -129,6 +130,9 @@ def in_last_places(joins: Sequence[Join], held: Mapping[tuple[str, int], int]) -
             seated.append(replace(join, ranks=tuple(ranks)))
     tickets = {join.ticket for join in seated}
     others = (join for join in joins if not (join.is_spare or join.ticket in tickets))
+    hosts = {join.host for join in seated}
+    places = {rank: host for (host, _), rank in held.items() if host in hosts}
+    others = (j for j in others if all(places.get(rank, j.host) == j.host for rank in j.ranks))
     return seated and _without(others, {rank for join in seated for rank in join.ranks}) + seated
 
 
