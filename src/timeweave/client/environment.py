@@ -12,6 +12,7 @@ from typing import TypeVar
 
 from timeweave.errors import InputError
 from timeweave.machine import host_name
+from timeweave.remote.boot import BOOT_ID
 from timeweave.remote.rendezvous import names_in
 from timeweave.remote.statedir import StateDir, is_loopback
 
@@ -94,7 +95,7 @@ def _this_launcher(torchrun: bool, on_one_node: bool) -> str:
 
     torchrun holds its port, so only its attempts need telling apart. Nothing else need hold it.
     """
-    parts = [Path("/proc/sys/kernel/random/boot_id").read_text(), os.readlink("/proc/self/ns/net")]
+    parts = [BOOT_ID.read_text(), os.readlink("/proc/self/ns/net")]
     if not torchrun and is_loopback(os.environ["MASTER_ADDR"]):
         parts.append(str(os.getppid()))
     elif torchrun and on_one_node:

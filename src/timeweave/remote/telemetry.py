@@ -147,6 +147,7 @@ class Heartbeat(msgspec.Struct):
     mark: Mark | None = None  # the latest that it was given. Releases up to 0.5 remember none
     testimony: Testimony | None = None  # at its start, when asked, or if it knows more revocations
     saved: str = ""  # the tag of the revocations that are on its disk
+    boot: str = ""  # its kernel's boot id. No process outlives a change of it
 
 
 class TraceRequest(msgspec.Struct):

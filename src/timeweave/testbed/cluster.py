@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import time
+import uuid
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -267,6 +268,8 @@ class Cluster:
             self._management.partition(partitions, commands)
             self._fabric.damage(damage, commands)
         for injected in undone:
+            for name in injected.nodes if injected.fault.kind == "kill-rack" else ():
+                self.nodes[name].boot = str(uuid.uuid4())
             if injected.fault.disk != "kept":
                 self.nodes[injected.nodes[0]].next_disk = injected.fault.disk
         for name, node in self.nodes.items():

@@ -9,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 import traceback
 from collections import deque
@@ -19,9 +20,11 @@ from pathlib import Path
 
 from timeweave.errors import TimeweaveError
 from timeweave.machine import cores, memory_file
+from timeweave.remote.boot import BOOT_ID
 
 NEW_MOUNTS, NEW_USER, NEW_PIDS, NEW_NETWORK = 0x20000, 0x10000000, 0x20000000, 0x40000000
 _SET_DEATH_SIGNAL, _SET_NAME = 1, 15
+_BIND = 0x1000
 _PRIVATE_TREE, _NO_SUID_DEV_EXEC = 0x44000, 0xE
 _PACKAGES = {
     "ip": "iproute2",
@@ -75,12 +78,20 @@ def isolate() -> None:
         ) from error
 
 
-def mount_own_proc() -> None:
-    """Make /proc agree with the pids that this process sees, unless a container forbids it."""
+def mount_own_proc(boot: str = "") -> None:
+    """Make /proc agree with the pids that this process sees, unless a container forbids it.
+
+    It shows `boot` as the kernel's boot id, if that is given.
+    """
     with suppress(PermissionError):
         _call("unshare", NEW_MOUNTS)
         _call("mount", None, b"/", None, ctypes.c_ulong(_PRIVATE_TREE), None)
         _call("mount", b"proc", b"/proc", b"proc", ctypes.c_ulong(_NO_SUID_DEV_EXEC), None)
+        if boot:
+            with tempfile.NamedTemporaryFile(buffering=0) as file:
+                file.write(f"{boot}\n".encode())
+                paths = os.fsencode(file.name), bytes(BOOT_ID)
+                _call("mount", *paths, None, ctypes.c_ulong(_BIND), None)
 
 
 def fork(

@@ -36,6 +36,7 @@ class Node:
     crashed: bool = False
     stop_by_s: float = inf  # while its program is being replaced
     next_disk: Literal["kept", "empty", "old"] = "kept"
+    boot: str = ""  # the boot id that its program sees, once it has lost power
     ranks: set[int] = field(default_factory=set)  # each leads a process group
 
     def start(self) -> None:
@@ -55,7 +56,7 @@ class Node:
         if self.namespace:
             self.namespace.join()
             os.close(self.namespace.fd)
-            linux.mount_own_proc()
+            linux.mount_own_proc(self.boot)
         self.program()
 
     def replace_program(self) -> None:

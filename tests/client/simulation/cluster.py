@@ -89,7 +89,7 @@ class Agent(Freezable):
     def __init__(self, cluster: Cluster, host: str) -> None:
         super().__init__(cluster.kernel)
         self.cluster, self.host, self.cut_s = cluster, host, inf
-        self.node = Node(self)
+        self.node, self.boot = Node(self), str(cluster.boots[host])
         self.door = door.Door(cluster.state, host, cluster.folder, Line(cluster))
         self.sockets += self.door._listeners
         self.after(0, self.door.open, self.node, lambda _: asyncio.sleep(0))
@@ -103,6 +103,7 @@ class Agent(Freezable):
         if not ((term := self.cluster.term).stopped or term.cut_off):
             stopping = stopping or bool(self.door.stopping)
             term.rendezvous.deaths.hear_agent(self.host, self.pid, self, stopping)
+            term.rendezvous.deaths.note_boot(self.host, self.pid, self.boot)
             term.rendezvous.note_holdings(self.host, self.door.reporter.holdings())
 
     def die(self) -> None:
@@ -259,6 +260,7 @@ class Cluster:
         self.world, self.entries, self.generations = Process(kernel), {}, {}
         self.agents: dict[str, Agent] = {}
         self.listed: list[str] = []  # groups whose roots have reported a call, and no end
+        self.boots: Counter[str] = Counter()  # how often each host has lost power
         self.drained: set[str] = set()
         self._pulses: dict[int, Process] = {}
 

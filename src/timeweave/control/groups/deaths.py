@@ -48,6 +48,8 @@ class Deaths:
         self._hung_up = _table()  # and ranks: when, in which generation and on which host
         self._hung_up_s = -inf  # the latest of those, since most looks can then be spared
         self._latest: dict[str, tuple[int, float]] = {}  # each host's, and since when
+        self._boots: LRUCache[int, str] = LRUCache(MAX_ENTRIES)  # by agent, as in `Heartbeat`
+        self._host_boots: dict[str, str] = {}
         self._orderly: LRUCache[int, None] = LRUCache(MAX_ENTRIES)  # agents that stopped so
         self._outlived: TTLCache[int, None] = _table()  # agents, by some of their ranks
         self._survived: LRUCache[int, None] = LRUCache(MAX_ENTRIES)  # the same, for good
@@ -105,8 +107,15 @@ class Deaths:
         for_s = ORPHANS_S if is_missed and incarnation not in self._outlived else GRACE_S
         return is_last and incarnation not in self._orderly and self.has_ended(incarnation, for_s)
 
-    def took_its_ranks(self, incarnation: int) -> bool:
-        """It has crashed, and no rank says that it has outlived it."""
+    def note_boot(self, host: str, incarnation: int, boot: str) -> None:
+        """Of the host's present agent. It is empty if that cannot tell."""
+        self._boots[incarnation] = self._host_boots[host] = boot
+
+    def took_its_ranks(self, host: str, incarnation: int) -> bool:
+        """Its host has rebooted, or it has crashed and no rank says that it has outlived it."""
+        then, now = self._boots.get(incarnation), self._host_boots.get(host)
+        if then and now and then != now:
+            return True
         is_missed = incarnation in self._survived or incarnation in self._orderly
         return not is_missed and self.has_ended(incarnation, SURVIVORS_S)
 
