@@ -130,11 +130,12 @@ class Reporter:
                 self._folder.parent.mkdir(parents=True, exist_ok=True)
                 self._finished_file.write_bytes(msgspec.msgpack.encode(list(self._finished)))
         for each in self._clients:
-            if each.beacon and each.membership and not each.departed:
+            its = each.membership
+            if each.beacon and its and (not each.departed or its.group.endswith(RESTING)):
                 with contextlib.suppress(OSError):
                     self._folder.mkdir(parents=True, exist_ok=True)
                     name = each.beacon.publish(self._folder)
-                    bequests.append(_Bequest(name, each.membership, each.ranks))
+                    bequests.append(_Bequest(name, its, each.ranks))
         if bequests:
             with contextlib.suppress(OSError):
                 self._folder.mkdir(parents=True, exist_ok=True)
