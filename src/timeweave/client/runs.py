@@ -446,7 +446,8 @@ class Course:
                     raise StateError(RESTARTED) from None
                 if answer.noted:
                     told, answered_s = answer, now_s
-                seen_s = now_s if answer.resting or not answer.noted else seen_s
+                if answer.resting or not (answer.noted or told.is_host_lost):
+                    seen_s = now_s
                 rest_s = longest_rest_s(self._place, self.run, timeout_s)
                 if now_s > min(seen_s + UNSEEN_S, answered_s + UNANSWERED_S, start_s + rest_s):
                     if answer.unfinished and self._is_late:

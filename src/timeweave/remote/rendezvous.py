@@ -223,7 +223,7 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     restarted: bool = False  # since its run ended, every member's process has been started again
     unfinished: bool = False  # no member is known to live, or to have reached its program's end
     failed: bool = False  # none lives, and the program of one has failed since the run ended
-    is_host_lost: bool = False  # it is `unfinished`, and a member's agent is silent or new
+    is_host_lost: bool = False  # it is `unfinished`, and a member's agent is silent or crashed
     resting: bool = False  # some members are alive between two runs
     floor: Number = NOT_HELD  # in an admission, these two as in `Custody`
     first_step: int = 0

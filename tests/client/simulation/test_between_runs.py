@@ -223,16 +223,6 @@ def test_a_spare_is_not_told_of_an_end_if_every_member_dies_between_two_runs():
         assert isinstance(end := job.ends()[0], CollectiveError) and "were lost" in str(end)
 
 
-def test_but_it_is_if_they_have_ended_unannounced_after_an_agents_restart():
-    with staged(4) as stage:
-        (job := Job(stage, changing(nothing))).reach(10)
-        stage.cluster.restart_agent("h0", 0.5)
-        stage.kernel.run(4)
-        for rank in range(3):
-            job.scripts.pop(rank).die()  # as by `os._exit(0)`
-        assert isinstance(job.ends(within_s=30)[0], timeweave.JobEnded)
-
-
 def test_nor_if_they_all_pause_there():
     with staged(4) as stage:
         (job := Job(stage, SETS_A_RATE)).reach(10)
@@ -241,6 +231,50 @@ def test_nor_if_they_all_pause_there():
         job.reach(12)
         job.kill(1)
         assert job.shards() == [2010] * 3
+
+
+def test_a_spare_of_lost_members_gives_up_though_the_controllers_are_lost_too():
+    with staged(4) as stage:
+        (job := Job(stage, changing(nothing), rejoin_timeout_s=30)).reach(10)
+        job.kill(0, 1, 2)
+        stage.kernel.run(12)
+        stage.cluster.term.die()
+        assert "were lost" in str(job.ends(within_s=60)[0])
+
+
+@pytest.mark.parametrize(
+    ("fault", "then"), [("restart", "connect"), ("crash", "connect"), ("restart", "run")]
+)
+def test_a_new_agent_does_not_keep_a_spare_from_the_programs_next_group(fault, then):
+    def program(job, state, run):
+        with suppress(timeweave.JobEnded):
+            run(state, job.compute, job.apply, 3)
+            stage.sleep(8 * (then == "connect"))
+        if then == "run":
+            run(State(), job.compute, nothing, 1, launch="second", spares=0)
+        else:
+            given = {name: value for name, value in run.keywords.items() if name != "spares"}
+            with timeweave.connect(**given) as group:
+                group.barrier()
+
+    with staged(2) as stage:
+        (job := Job(stage, program, 2)).reach(3)
+        if fault == "restart":
+            stage.cluster.restart_agent("h0", 0.5)
+        else:
+            stage.cluster.agents["h0"].die()
+            stage.cluster.world.after(0.5, stage.cluster.start_agent, "h0")
+        assert job.ends(within_s=40) == [(0, 3), (-1, 0)]
+
+
+def test_a_spare_is_told_of_the_end_if_they_exit_unannounced_after_an_agents_restart():
+    with staged(4) as stage:
+        (job := Job(stage, changing(nothing))).reach(10)
+        stage.cluster.restart_agent("h0", 0.5)
+        stage.kernel.run(4)
+        for rank in range(3):
+            job.scripts.pop(rank).die()  # as by `os._exit(0)`
+        assert isinstance(job.ends(within_s=30)[0], timeweave.JobEnded)
 
 
 @UNPROVEN

@@ -201,12 +201,12 @@ class Attendance:
         )
 
     def has_lost_a_host(self, record: Record) -> bool:
-        """Whether some member's agent is silent or new, and none has seen its ranks end."""
+        """Whether some member's agent is silent or has crashed, and none saw its ranks end."""
         old = record.membership
         ended = self._deaths.ended_resting(old, record.resumed)
         return any(
             self._sightings.holdings(each.host, old.group) is None
-            or not self._deaths.is_latest(each.host, each.incarnation)
+            or not self._deaths.is_unbroken(each.host, each.incarnation)
             for each in old.members
             if not ended.issuperset(each.ranks)
         )

@@ -111,10 +111,18 @@ class Deaths:
         """Of the host's present agent. It is empty if that cannot tell."""
         self._boots[incarnation] = self._host_boots[host] = boot
 
+    def _has_rebooted(self, host: str, incarnation: int) -> bool:
+        then, now = self._boots.get(incarnation), self._host_boots.get(host)
+        return bool(then and now) and then != now
+
+    def is_unbroken(self, host: str, incarnation: int) -> bool:
+        """It is still its host's agent, or has handed its processes on to the next."""
+        is_handed_on = incarnation in self._orderly and not self._has_rebooted(host, incarnation)
+        return is_handed_on or self.is_latest(host, incarnation)
+
     def took_its_ranks(self, host: str, incarnation: int) -> bool:
         """Its host has rebooted, or it has crashed and no rank says that it has outlived it."""
-        then, now = self._boots.get(incarnation), self._host_boots.get(host)
-        if then and now and then != now:
+        if self._has_rebooted(host, incarnation):
             return True
         is_missed = incarnation in self._survived or incarnation in self._orderly
         return not is_missed and self.has_ended(incarnation, SURVIVORS_S)

@@ -401,6 +401,7 @@ class Rendezvous:
         is_called = bool(first and first.join.launch_size == join.launch_size + join.spares)
         is_resting = self._attendance.is_resting(record)
         is_unfinished = not is_resting and (record.has_failed or not record.is_finished)
+        is_lost = is_unfinished and not is_called and self._attendance.has_lost_a_host(record)
         return Answer(
             noted=True,
             run=record.run,
@@ -408,7 +409,7 @@ class Rendezvous:
             resting=is_resting and not is_called,
             unfinished=is_unfinished,
             failed=is_unfinished and record.has_failed,
-            is_host_lost=is_unfinished and self._attendance.has_lost_a_host(record),
+            is_host_lost=is_lost,
             restarted=self._attendance.have_restarted(record, join),
             is_opening=record.is_opening,
             stops=record.stops,
