@@ -12,7 +12,7 @@ the list of idle processes, their last words, and the connections of ranks that 
 
 **Not chosen.** To take a new agent as proof of the death: ranks outlive their agent.
 
-**Open.** If nothing starts that host's ranks again, the job waits for `rejoin_timeout_s`, as a tester found. `test_so_it_does_if_nothing_starts_the_rebooted_hosts_rank_again` shows it. No fix was tried. The kernel's boot id would be proof, but agents do not report it.
+If nothing starts that host's ranks again, [its boot id](rebooted-host-without-ranks.md) is the evidence.
 
 **Cost.** An id for each rank in a request of `run`, and two in the record for each rank that has moved. Earlier records open with none.
 

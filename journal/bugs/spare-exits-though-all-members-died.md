@@ -4,7 +4,7 @@ A model listed it as it worked on earlier fixes, and another showed it on the si
 
 **Cause.** A spare that saw no member rest or begin another run took that for the end.
 
-**Fix.** If no member has finished, and the agent of one is silent or new, the spare waits for `rejoin_timeout_s`, and then raises. It raises at once if a member's program [has failed](exit-status-taken-for-finished.md).
+**Fix.** If no member has finished, and the agent of one is silent or has crashed, the spare waits for `rejoin_timeout_s`, and then raises. It raises at once if a member's program [has failed](exit-status-taken-for-finished.md).
 
 **Open.** If the members' processes are killed and their agents live, the spare still exits with 0. That looks like a program that ends with `os._exit`, or whose parent ends it, as a `multiprocessing.Pool` does. An error there would hit jobs that ended well. `test_a_spare_is_not_told_of_an_end_if_every_member_is_killed_between_two_runs` shows it.
 
