@@ -8,3 +8,5 @@ Four of the calls were refused, with the cause, and the others crawled.
 
 **Guess.** A relay holds one frame whatever its buffer, and refuses the next, so a barrier that crosses it can be unlucky several times. But that frame is held only until TCP
 takes it. The first barrier also waits for its plan, which a loaded machine could delay as long.
+
+**No test,** since nine runs did not repeat it, and a limit on real time would fail by chance on a loaded machine.

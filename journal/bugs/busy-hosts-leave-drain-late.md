@@ -13,3 +13,5 @@ Found by a model that ran [an earlier bug's](ecmp-ignores-drain.md) script besid
 **Cost.** Learning routes waits for those moves.
 
 **Test.** `test_on_a_busy_host_frames_leave_it_before_other_probes_go`.
+
+`test_the_frames_of_56_connections_leave_it_within_10_s` shows the open case, and is expected to fail for a busy host. That takes 21 s, and an idle one 7 s.

@@ -12,3 +12,5 @@ A cgroup that may swap is ignored, since its usage can stay at the limit with no
 **Cost.** Two small reads for each cgroup at each check. A call that would have fitted with under 16 MiB to spare now fails.
 
 **Tests.** `test_so_it_does_in_a_cgroup_that_would_kill_it` and the next. They use a mock of the kernel's files. No real cgroup's limit was tried.
+
+**No test** of what is left. Only the kernel charges a page to whoever touches it first, and kills. A mock would assume the result, and a test cannot count on the right to make a cgroup.

@@ -18,3 +18,5 @@ detours too, and the frames' own.
 **Left.** The search is random, so a fabric with very few working pairs can still run out of time.
 
 **Test.** `test_steps_go_round_a_dead_uplink` in `tests/simulated/test_ignored_ports.py`. On 60 seeds the first step took 4.9 to 17.5 s.
+
+**The open case.** `test_steps_go_round_a_dead_uplink_by_the_only_pair_of_hosts_that_avoids_it` is expected to fail. On eight racks of two hosts, all 7 hashes with just one such pair failed the step. On four racks of three, all 7 finished, in 14 to 21 s.

@@ -8,3 +8,5 @@ frame in flight, and a tiny step has no windows. So the kernel can hold a frame 
 **Not chosen.** `TCP_NOTSENT_LOWAT` would keep those frames in the pump, which would then refuse them. Healthy steps would resend more, and each connection would still hold some.
 
 The agent's own memory stays inside the buffer. Every simulated history checks that after each event.
+
+**Test.** `test_a_relays_sockets_count_towards_its_buffer` is expected to fail. [The 3 MiB for each busy group](groups-on-same-hosts-overfill-relay.md) have no test: they show only in the resident size of a real agent under load, which varies with its allocator and its timing.

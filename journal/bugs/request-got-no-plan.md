@@ -22,3 +22,5 @@ Nothing shows that this was the cause.
 **A third search.** It found no lost wake-up, and [one more way to wait too long](slow-fallback-blocks-others.md), which is closed. For 300 s five roots
 reported and polled as agents do, and three clients submitted, on a controller with two workers. Among 1,069 topologies, drains, link reports,
 collections, removals and kills of workers, all 9,885 calls got their plans within 5.4 s. All 3,078 submits were answered within 3 s, or told that a later request had overtaken them.
+
+**No test** of the first report is possible, since its cause is unknown and none of these searches repeated it.

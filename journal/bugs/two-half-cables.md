@@ -29,3 +29,6 @@ If only that cable heals, the rule stays until the other does.
 **Tests.** `test_two_half_ports_are_joined_for_as_long_as_nothing_else_works` passes. `test_steps_go_out_by_one_port_and_come_in_by_the_other` has separate rails and no rule, and is expected to fail.
 
 With `silence_s=1`, a root's half ports failed the step and a member's did not, in one real run each. That depends on timing, so it has no test.
+
+**A third cable.** Any port that works both ways ends the search, even if it leads to no host of the job. On a testbed the step then failed after 24 s. With that cable to a member, steps went on.
+`test_half_ports_are_joined_beside_a_cable_that_leads_to_no_peer` is expected to fail. A rank that dies at that moment has no test: its reform races with three rounds of real datagrams, which no simulation has.

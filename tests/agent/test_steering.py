@@ -8,6 +8,8 @@ import pytest
 
 from benchmarks.clusters import leaf_spine
 from benchmarks.learning import HashedFabric, SimulatedLoop, far_routes
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from tests.survey.test_survey import leaves, three_tiers
 from timeweave.agent.ecmp import messages, sparing, tracer
 from timeweave.agent.ecmp.race import Race
@@ -165,6 +167,39 @@ def test_on_a_busy_host_frames_leave_it_before_other_probes_go(tmp_path, monkeyp
 
     monkeypatch.setattr(tracer, "HOST_PROBES_PER_S", tracer.BUSY_HOST_PROBES_PER_S)
     simulated(scenario, leaves(2, 2, 8), tmp_path)
+
+
+TWO_PROBES = still_open("each connection needs a probe, and it sends two a second", "still cross")
+
+
+@pytest.mark.parametrize("is_busy", [False, pytest.param(True, marks=TWO_PROBES)])
+def test_the_frames_of_56_connections_leave_it_within_10_s(tmp_path, monkeypatch, is_busy):
+    """One of 8 hosts has that many."""
+
+    async def scenario(fabric, routes):
+        async def swap(lane, flow):
+            strands.ports[lane] = flow.source_port
+
+        strands, ends = Strands(), fabric.locations.ends(route := routes[0])
+        strands.ports = {bytes([number]): 40_000 + number for number in range(56)}
+        strands.handles, cable = dict(strands.ports), frozenset([route[1], route[1] ^ 1])
+        monkeypatch.setattr(sparing, "unpack_lane", lambda _: ends)
+        mover = sparing.Sparing(fabric.hosts[fabric.table.tail[route[0]]], strands, None, None)
+        mover._swap = swap
+        await asyncio.sleep(10)
+        for _ in range(40):
+            flows = (Flow(ends[0], port, *ends[1:]) for port in strands.ports.values())
+            crossing.append(sum(not cable.isdisjoint(fabric.route(flow)) for flow in flows))
+            mover.spare(cable)
+            await asyncio.sleep(1)
+        mover.close()
+
+    crossing = []  # in each second
+    if is_busy:
+        monkeypatch.setattr(tracer, "HOST_PROBES_PER_S", tracer.BUSY_HOST_PROBES_PER_S)
+    simulated(scenario, leaves(2, 2, 8), tmp_path)
+    assert crossing[0] and not crossing[-1]
+    require(not crossing[10], f"after 10 s, {crossing[10]} still cross the cable")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a probe can tell a port's path")

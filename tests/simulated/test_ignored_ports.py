@@ -1,15 +1,17 @@
 """Switches that hash addresses alone, where no new connection changes a route."""
 
 from collections import Counter
-from itertools import permutations
+from itertools import permutations, product
 from statistics import median
 
 import pytest
 
 from benchmarks import clusters, switches
 from benchmarks.simulated import Scene, hashing, simulate
+from tests.open_bugs import still_open
 from tests.simulation.job import Violation, require
 from timeweave.model.faults import Fault
+from timeweave.model.topology import Host, Link, Switch, Topology
 
 TOPOLOGY, STRUCK = switches.fabric(0), 10
 
@@ -54,3 +56,32 @@ def test_steps_go_round_a_dead_uplink(seed):
         Scene(job, 10, [cut], slowdown=500, gap_s=0.05, ignores_ports=True, seed=seed)
     )
     assert result.ok and min(step.time_s for step in result.steps[-3:]) < 3 * result.steps[2].time_s
+
+
+@still_open("the search is random, and one pair in 28 works", "no way was found")
+def test_steps_go_round_a_dead_uplink_by_the_only_pair_of_hosts_that_avoids_it():
+    """Between the last rack and the rest, only one pair's addresses hash round it both ways."""
+
+    def note_ways(_, simulation):
+        network, dead = simulation.network, {len(topology.rate) - 2, len(topology.rate) - 1}
+
+        def works(*pair):
+            lane = network.lane_of(next(network.fabric.table.routes(*pair)))
+            return dead.isdisjoint(hashing.datagram_route(network, lane))
+
+        ways.update(it for it in product((14, 15), range(14)) if works(*it) and works(*it[::-1]))
+
+    hosts = tuple(Host(f"r{rack}s{server}") for rack in range(8) for server in range(2))
+    leaves, spines = [f"leaf{rack}" for rack in range(8)], ["spine0", "spine1"]
+    links = [Link(host.name, leaves[n // 2], 100, 2) for n, host in enumerate(hosts)]
+    links += [Link(leaf, spine, 25, 3) for leaf in leaves for spine in spines]
+    topology = Topology(hosts, tuple(links), tuple(map(Switch, spines + leaves)), "ecmp")
+    job = clusters.whole_cluster(topology, "all-to-all", 30_000 * len(hosts))
+    cut = Fault("cut-link", 1, tail="leaf7", head="spine1", expect="complete")
+    for seed in 646, 1046, 1389, 2609, 2823, 3355, 3373:
+        ways = set()
+        scene = Scene(job, 2, [cut], slowdown=500, gap_s=0.05, ignores_ports=True, seed=seed)
+        result = simulate(scene, note_ways)
+        assert len(ways) == 1 and result.steps[-1].time_s < 30
+        require(not result.steps[-1].error, f"no way was found: {result.steps[-1].error}")
+        assert result.ok

@@ -1,0 +1,5 @@
+# With `silence_s=2`, a recorded run lost two healthy hosts, once
+
+A model saw it on hosts that were short of processor time. They had been silent for 2 and 4 s. On such hosts a PyTorch `Job` with no fault also once did not end in 150 s.
+
+**No test** of either, since each takes real processes that starve by chance. [A busy root's silence](short-limit-calls-busy-host-silent.md) has a simulated one.
