@@ -12,6 +12,8 @@ It then waits, or borrows its direct schedule.
 **Not chosen.** Planning the new group for what is free. That is often nothing, and a group with no schedule for its part gets the whole.
 Nor do these rules apply to a job whose calls could never fill a buffer, which would only be stalled.
 
+**Failed try.** That was then tried for groups that are solved alone, as the open test asks. It passed, but four other cases failed: groups ended with 1.3 to 1.7 times a buffer between them, or with no relay at all.
+
 **Measured** with `python -m benchmarks.group_limits`, in single runs on three busy cores. The relay now grows by 1.3 to 1.8 times a buffer of 16 MiB, and by 0.6 of one of 64 MiB.
 With a buffer of 2 MiB it still grows by 27 MiB. So about 3 MiB for each group seems not to depend on the buffer, and I did not trace it.
 
