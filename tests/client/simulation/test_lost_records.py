@@ -234,6 +234,49 @@ def test_no_generation_comes_twice_though_a_later_backup_has_more_resumptions():
             assert seen == sorted(set(seen))
 
 
+def test_nor_does_an_older_subgroup_then_go_on_twice():
+    """Ranks 0 and 1 go on in it between the restores, and the others ask after both."""
+
+    def work(group):
+        def sleep_until(at_s):
+            stage.sleep(began_s + at_s - stage.kernel.now())
+
+        for at_s in 70, 82, 94:
+            sleep_until(at_s)
+            group.reform()
+        subgroup = group.subgroup(range(4))
+        subgroup.barrier()
+        subgroup.arrival_timeout_s = 10
+        sleep_until(100)
+        if group.rank < 2:
+            assert subgroup.reform().members == (0, 1)
+            subgroup.close()
+        sleep_until(190)
+        assert group.reform().members == (0, 1, 2, 3)
+        sleep_until(210)
+        if group.rank >= 2:
+            with pytest.raises(CollectiveError, match="restored from a back"):
+                subgroup.reform()
+        sleep_until(320)
+        return True
+
+    with staged(4) as stage:
+        began_s, programs = stage.kernel.now(), stage.launch(work, range(4))
+        stage.kernel.run(3)
+        first = dict(stage.cluster.entries)
+        for _ in range(2):
+            stage.cluster.restart_agent("h1", away_s=1)
+            stage.kernel.run(29)
+        second = dict(stage.cluster.entries)
+        stage.kernel.run(19)
+        restore(stage.cluster, first)
+        stage.kernel.run(18)
+        freeze(stage, programs, (2, 3))
+        stage.kernel.run(80)
+        restore(stage.cluster, second)
+        assert stage.results(programs) == [True] * 4
+
+
 @pytest.mark.parametrize("is_back", [False, True], ids=["silent", "left out"])
 def test_no_part_of_a_launch_goes_on_from_such_a_generation(is_back):
     """Ranks 0 and 1 have gone on again without the others, who ask from the generation before."""
