@@ -10,11 +10,13 @@ import pytest
 import timeweave
 from benchmarks.clusters import leaf_spine
 from benchmarks.service import LocalService
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from timeweave.client.agent_socket import AgentSocket
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 STEPS = 5
-UNWRITTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no step writes to a disk")
+UNWRITTEN = still_open("no step writes to a disk", "^steps are missing")
 
 
 @pytest.mark.cluster
@@ -44,4 +46,6 @@ def test_the_metrics_have_the_steps_of_an_agent_that_has_ended(tmp_path, monkeyp
         due_s = time.monotonic() + (HEARTBEAT_EVERY_S if ending == signal.SIGKILL else 60)
         while steps() < STEPS and time.monotonic() < due_s:
             time.sleep(0.2)
-        assert steps() in (STEPS, STEPS + 1)
+        counted = steps()
+    assert counted <= STEPS + 1
+    require(counted >= STEPS, "steps are missing")

@@ -11,6 +11,7 @@ import pytest
 
 from tests.client.ranks import Job, succeed
 from tests.client.scripted import ScriptedAgent
+from tests.open_bugs import still_open
 from tests.waiting import eventually
 from timeweave import CollectiveError
 from timeweave.agent import ipc
@@ -60,7 +61,7 @@ def test_a_later_call_fails_whoever_has_looked_at_the_earlier_ones_error(agents,
         second.group.start.all_to_all(np.zeros(8, np.uint8), out)
 
 
-@pytest.mark.xfail(strict=True, raises=CollectiveError, reason="any shared buffer fails it")
+@still_open("any shared buffer fails it", "an earlier call on the same buffer", CollectiveError)
 def test_a_later_call_that_only_overwrites_the_buffer_does_not_fail(agents):
     first, second = agents
     out, data = np.zeros(8, np.uint8), np.ones(8, np.uint8)

@@ -250,7 +250,11 @@ def test_groups_whose_sums_could_never_fill_a_buffer_keep_one_schedule(manned):
     assert all(it.sync().assignments[0].version == it.version for it in manned.roots)
 
 
-@pytest.mark.xfail(strict=True, reason="only a group that has a direct schedule waits for room")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="only a group that has a direct schedule waits for room",
+)
 def test_a_new_group_that_is_solved_alone_takes_only_what_the_others_have_left():
     rooms = Rooms()
     first, late = (Demand("reduce-scatter", ("shared", it), (1, 1), 2) for it in "ab")

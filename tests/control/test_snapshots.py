@@ -148,7 +148,9 @@ def test_they_vouch_for_it_again_once_it_has_gone_on(launch):
         assert launch.go_on(2, 3, generation=1) is True
 
 
-@pytest.mark.xfail(reason="nothing that is left knows of the lost generation", strict=True)
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing that is left knows of the lost generation"
+)
 def test_a_launch_goes_on_once_though_its_hosts_caches_are_rolled_back_too(launch):
     snapshots = copy.deepcopy(launch.witnesses[:2])
     with launch.rolled_back():

@@ -9,9 +9,9 @@ from itertools import count
 
 from benchmarks import clusters, switches
 from benchmarks.simulated import Scene, ranks, simulate
+from tests.open_bugs import still_open
 from tests.simulated import test_long_links, test_training_mix
 from tests.simulation.job import require
-from tests.simulation.test_crawling_ports import still_open
 from timeweave.model.faults import Fault
 from timeweave.model.topology import Host, Link, Switch, Topology
 
@@ -38,25 +38,25 @@ def beside_a_slow_uplink(**options):
     return Scene(job, 14, switches.slow_uplink(topology, 2), slowdown=1000, gap_s=0.05, **options)
 
 
-@still_open("no new connection moves a pair's frames off the slow uplink")
+@still_open("no new connection moves a pair's frames off the slow uplink", "times the bound")
 def test_steps_settle_beside_a_slow_uplink_where_switches_ignore_ports():
     for steps in runs(beside_a_slow_uplink(ignores_ports=True)):
         require_within(WORST, steps[ADAPTED:])
 
 
-@still_open("some settled steps are far slower than the rest")
+@still_open("some settled steps are far slower than the rest", "times the bound")
 def test_steps_settle_beside_a_slow_uplink_with_no_route_known():
     for steps in runs(beside_a_slow_uplink(silent_switches=True)):
         require_within(WORST, steps[ADAPTED:])
 
 
-@still_open("its connections start with small windows")
+@still_open("its connections start with small windows", "times the bound")
 def test_a_first_step_across_two_sites_takes_at_most_twice_the_bound():
     for steps in runs(test_long_links.scene(0.024, steps=1, warm_up_steps=0, connects=True)):
         require_within(2, steps)
 
 
-@still_open("with few frames in a step, the coordinator's estimate is far off")
+@still_open("with few frames in a step, the coordinator's estimate is far off", "^it was rated at")
 def test_an_uplink_at_a_tenth_between_two_leaves_is_rated_so():
     hosts, leaves = tuple(Host(f"h{n}") for n in range(4)), ["leaf0", "leaf1"]
     links = [Link(host.name, leaves[n // 2], 100, 2) for n, host in enumerate(hosts)]
@@ -69,7 +69,7 @@ def test_an_uplink_at_a_tenth_between_two_leaves_is_rated_so():
         require(rated and all(0.05 < each < 0.2 for each in rated), f"it was rated at {rated}")
 
 
-@still_open("an agent's delay passes for a queue")
+@still_open("an agent's delay passes for a queue", "^rated slow")
 def test_agents_that_are_short_of_processor_time_get_no_healthy_link_rated_slow():
     topology = clusters.hashed(clusters.leaf_spine(racks=4, servers=2, spines=2))
     job = clusters.whole_cluster(topology, "all-to-all", 4 << 20)
@@ -82,22 +82,23 @@ def require_first_call(processor_factor):
     job = clusters.whole_cluster(clusters.leaf_spine(4, 8, 2, ranks=1), "all-to-all", 2048)
     scene = Scene(job, 1, slowdown=100, processor_factor=processor_factor)
     for steps in runs(scene, may_fail=True):
-        require(not steps[0].error, steps[0].error)
+        assert not any(step.wrong_bytes for step in steps)
+        require(not steps[0].error, f"the call failed: {steps[0].error}")
 
 
-@still_open("a root that falls behind takes itself for cut off")
+@still_open("a root that falls behind takes itself for cut off", "^the call failed")
 def test_a_first_call_finishes_though_its_agents_are_short_of_processor_time():
     require_first_call(processor_factor=25)
 
 
-@still_open("the root answers every heartbeat, and falls behind")
+@still_open("the root answers every heartbeat, and falls behind", "^the call failed")
 def test_a_short_limit_on_silence_spares_hosts_that_are_only_busy(monkeypatch):
     """With the default limit, this call finishes."""
     monkeypatch.setattr(ranks, "Membership", partial(ranks.Membership, silence_s=2))
     require_first_call(processor_factor=20)
 
 
-@still_open("some steps are far slower than the rest")
+@still_open("some steps are far slower than the rest", "times the bound")
 def test_skewed_experts_beside_sums_keep_to_the_target(tmp_path):
     for steps in runs(test_training_mix.scene(tmp_path)):
         require_within(WORST, steps[1:])

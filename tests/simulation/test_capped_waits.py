@@ -6,6 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from tests.open_bugs import still_open
 from tests.simulation import experts
 from tests.simulation.job import Controller, Job, Version, require
 from tests.simulation.network import Network
@@ -55,7 +56,7 @@ def test_groups_that_need_under_20_s_for_a_frame_each_keep_to_the_ceiling():
     assert 0.8 < len(jobs) / max(job.steps[1].duration_s for job in jobs) < 1.15
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no step pays for its statuses")
+@still_open("no step pays for its statuses", "times the ceiling")
 def test_the_datagrams_of_many_small_dispatches_keep_to_the_ceiling_too(monkeypatch):
     def carry(links, size, *rest):
         carried.update(dict.fromkeys(links[:1], size))
@@ -66,7 +67,8 @@ def test_the_datagrams_of_many_small_dispatches_keep_to_the_ceiling_too(monkeypa
     network.carry, groups = carry, (f"world/{n}" for n in range(40))
     jobs = [experts.TokenJob(network, 3, lambda _: "dispatch", group=it) for it in groups]
     require(failures(jobs) == {""}, "a step failed")
-    assert max(carried[0], carried[1]) / network.now / CEILING < 1.15
+    share = max(carried[0], carried[1]) / network.now / CEILING
+    require(share < 1.15, f"they carried {share:.2f} times the ceiling")
 
 
 @pytest.mark.parametrize(("count", "token_bytes"), [(60, 28 << 10), (12, 112 << 10)])

@@ -3,16 +3,13 @@
 import numpy as np
 import pytest
 
+from tests.open_bugs import still_open
 from tests.simulation.crawling import run_crawling
 from tests.simulation.healing import LongCall
-from tests.simulation.job import Job, Violation, require
+from tests.simulation.job import Job, require
 from tests.simulation.luck import with_any_luck
 from tests.simulation.test_deadlines import drop_large_packets, slow_down
 from tests.simulation.test_promises import finish, star, start
-
-
-def still_open(reason):
-    return pytest.mark.xfail(strict=True, raises=Violation, reason=reason)
 
 
 @with_any_luck
@@ -20,7 +17,7 @@ def test_a_long_call_behind_a_crawling_port_fails_in_time():
     run_crawling(1081)
 
 
-@still_open("one connection starves for 24 s")
+@still_open("one connection starves for 24 s", "^a step failed inside its limit")
 @pytest.mark.parametrize("seed", [1079, 1083])
 @with_any_luck
 def test_a_call_that_keeps_to_its_limit_behind_one_finishes(seed):

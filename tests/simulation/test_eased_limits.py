@@ -4,13 +4,12 @@ from functools import partial
 
 import pytest
 
+from tests.open_bugs import still_open
 from tests.simulation.healing import LongCall
-from tests.simulation.job import Violation, require
+from tests.simulation.job import require
 from tests.simulation.luck import with_any_luck
 from tests.simulation.test_deadlines import slow_down
 from tests.simulation.timed import FAULT_S, TimedJob
-
-still_open = partial(pytest.mark.xfail, strict=True, raises=Violation)
 
 
 def pauses_twice(first: int, second: int, apart_s: float) -> None:
@@ -25,14 +24,14 @@ def test_a_long_step_outlasts_two_pauses_of_29_s_in_all(first, second):
     pauses_twice(first, second, apart_s=4)
 
 
-@still_open(reason="no frame is answered between them, so they seem one silence")
+@still_open("no frame is answered between them, so they seem one silence", "^the call failed")
 @with_any_luck
 def test_a_long_step_outlasts_them_if_they_are_close_together():
     for apart_s in 0.5, 2:
         pauses_twice(3, 0, apart_s)
 
 
-@still_open(reason="the call's timer runs from the last proof that the rank was late")
+@still_open("the call's timer runs from the last proof that the rank was late", "^the call failed")
 @with_any_luck
 def test_pauses_may_last_27_s_while_a_rank_is_late():
     for at_s in FAULT_S + 12.91, FAULT_S + 13.81:
@@ -43,7 +42,7 @@ def test_pauses_may_last_27_s_while_a_rank_is_late():
         require(not job.run(at_s + 35), "the call failed")
 
 
-@still_open(reason="after the restart, all of its data is sent again")
+@still_open("after the restart, all of its data is sent again", "^the call failed")
 @with_any_luck
 def test_a_short_call_outlasts_a_port_at_8_percent_and_a_restart():
     job = LongCall(1)

@@ -1,13 +1,12 @@
 """One of a host's ports only sends, and the other only receives."""
 
-import pytest
-
-from tests.simulation.job import Violation, require
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from tests.simulation.test_ports_and_relays import on_two_rails
 from tests.simulation.test_promises import finish
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="answers return by the same rail")
+@still_open("answers return by the same rail", "every pair has a path")
 def test_steps_go_out_by_one_port_and_come_in_by_the_other():
     job = on_two_rails()
     names = list(map(job.network.topology.link_name, range(len(job.network.factor))))

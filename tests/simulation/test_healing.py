@@ -7,9 +7,10 @@ from functools import partial
 
 import pytest
 
+from tests.open_bugs import still_open
 from tests.simulation.crawling import run_crawling
 from tests.simulation.healing import LongCall, crawl, run_healing
-from tests.simulation.job import Job, Version
+from tests.simulation.job import Job, Version, require
 from tests.simulation.test_deadlines import cut_off, drop_large_packets, slow_down
 from tests.simulation.test_promises import finish, star, start
 from tests.simulation.timed import freeze_host
@@ -194,7 +195,7 @@ def test_nor_does_their_slow_pace_hide_a_host_that_frames_do_not_reach():
     assert network.now < 40
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like slow links")
+@still_open("it looks like slow links", "^it failed in time: .*too slow")
 def test_a_step_whose_agents_are_short_of_processor_time_is_left_to_finish():
     job = LongCall(1)
     free_s = dict.fromkeys(job.hosts, 0.0)
@@ -207,7 +208,9 @@ def test_a_step_whose_agents_are_short_of_processor_time_is_left_to_finish():
 
     for host in job.hosts:
         host.pump.push = partial(push_slowly, host, host.pump.push)
-    assert not job.errors()
+    errors = job.errors()
+    assert all(after_s <= 30 for after_s, _ in errors)
+    require(not errors, f"it failed in time: {errors}")
 
 
 def test_a_rolling_restart_fails_no_step_that_is_too_long_to_end_between_two():

@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from tests.open_bugs import still_open
 from tests.simulation.history import (
     OUTLASTED,
     SEEDS_A_WORKLOAD,
@@ -49,7 +50,7 @@ def test_a_history_with_gateways_that_once_broke_a_promise(seed):
     assert run_history(seed, gateways=True) != OUTLASTED
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="a very slow link that keeps breaking")
+@still_open("a very slow link that keeps breaking", "^a harmless fault failed a step")
 @with_any_luck
 def test_a_history_whose_harmless_fault_still_fails_a_step():
     run_history(504081)

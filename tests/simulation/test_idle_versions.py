@@ -6,9 +6,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from tests.open_bugs import still_open
 from tests.simulation import test_experts
 from tests.simulation.experts import EXPERTS
-from tests.simulation.job import TWO_VERSIONS, Job, Version, Violation
+from tests.simulation.job import TWO_VERSIONS, Job, Version, Violation, require
 from tests.simulation.test_agreement import cluster, warm
 from tests.simulation.test_direct import launched, on_a_star
 from tests.simulation.test_promises import finish
@@ -209,6 +210,7 @@ def test_the_check_for_one_version_finds_a_planted_bug(monkeypatch, plant, sends
         late_for_a_change(job, [2], 5)
 
 
-@pytest.mark.xfail(strict=True, reason="a host that has received its whole result keeps it")
+@still_open("a host that has received its whole result keeps it", "^it ran on first$")
 def test_so_does_a_call_with_counts_whose_result_one_host_has_received():
-    assert late_for_a_change(lingering(3, np.eye(3, k=1, dtype=int)), [2], 5) == "new"
+    version = late_for_a_change(lingering(3, np.eye(3, k=1, dtype=int)), [2], 5)
+    require(version == "new", f"it ran on {version}")

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import pytest
 
-from tests.simulation.job import Job
+from tests.open_bugs import still_open
+from tests.simulation.job import Job, require
 from tests.simulation.test_silence import HOSTS, LOSSES, cables_of, cut, keeps_stepping, stepping
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.send import overload
@@ -69,10 +70,13 @@ def test_a_cut_is_repaired_however_long_the_overload_lasts():
     assert len(job.steps) > before + 2 and not any(each.failure for each in job.clients)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they allow their root 3 s more")
+@still_open("they allow their root 3 s more", "^some were told late")
 def test_members_that_are_late_themselves_keep_a_short_limit_on_silence():
     job = stepping(0, 2)
     starve(job, 8, but=0)
     job.hosts[0].pause()
     job.network.run(job.network.now + 1.15 * (2 + timing.STALL_S) + 3 * TURN_S)
+    is_prompt = all(each.failure for each in job.clients[1:])
+    job.network.run(job.network.now + 3)
     assert all(each.failure for each in job.clients[1:])
+    require(is_prompt, "some were told late")

@@ -5,6 +5,7 @@ import errno
 import pytest
 from msgspec.structs import replace
 
+from tests.open_bugs import still_open
 from tests.simulation.job import Controller, Job, Version, require
 from tests.simulation.network import Connection, Network
 from tests.simulation.network import Host as Machine
@@ -100,16 +101,17 @@ def test_a_paused_host_is_not_called_dead_for_a_port_that_rejects_connections(mo
     network = (job := on_two_rails()).network
     network.hosts[1].pause()
     network.at(8, network.hosts[1].resume)
-    assert not any(finish(job))
+    errors = finish(job)
+    require(not any(errors), f"the step failed: {errors}")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a death beside a cut")
+@still_open("it looks like a death beside a cut", "^the step failed: .*h1 .rank 1. is dead")
 def test_nor_is_a_whole_machine_that_stands_still(monkeypatch):
     monkeypatch.setattr(Machine, "accepts", lambda *_: None)
     test_a_paused_host_is_not_called_dead_for_a_port_that_rejects_connections(monkeypatch)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the test of contact uses any link")
+@still_open("the test of contact uses any link", "^its contact is True")
 def test_a_reform_finds_that_a_hosts_only_live_port_is_avoided():
     topology = two_rails()
     workload = Workload(topology, "all-to-all", (0, 1, 2), (1,) * 3, 768, avoid_links=(8, 9))
@@ -119,4 +121,4 @@ def test_a_reform_finds_that_a_hosts_only_live_port_is_avoided():
     root, _, victim = network.hosts
     contact = victim.node.test_contact((root.name, root.incarnation), [root.name, victim.name])
     network.run(network.now + 10)
-    assert contact.reached is False
+    require(contact.reached is False, f"its contact is {contact.reached}")

@@ -5,7 +5,8 @@ from functools import partial
 import numpy as np
 import pytest
 
-from tests.simulation.job import Controller, Job, Version
+from tests.open_bugs import still_open
+from tests.simulation.job import Controller, Job, Version, require
 from tests.simulation.network import Network
 from tests.simulation.test_deadlines import slow_down
 from tests.simulation.test_promises import GBPS, finish, star, start
@@ -47,7 +48,7 @@ class OneVersionForEachJob(Controller):
         super()._answer(group)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="together they flood the trunk")
+@still_open("together they flood the trunk", "^steps failed: .'too slow'.$")
 @pytest.mark.parametrize("queue_bytes", [1 << 20, float("inf")])
 def test_steps_that_share_only_a_trunk_have_its_time_between_them(queue_bytes):
     pairs = 40
@@ -64,13 +65,17 @@ def test_steps_that_share_only_a_trunk_have_its_time_between_them(queue_bytes):
         Job(network, 1, lambda _: 400_000, name=it.name, workload=it.schedule.workload)
         for it in versions
     ]
-    assert not any(error for job in jobs for error in finish(job))
+    kinds = {error.partition(":")[0] for job in jobs for error in finish(job) if error}
+    require(not kinds, f"steps failed: {kinds}")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each has four times its own limit")
+@still_open("each has four times its own limit", "^some passed their limit")
 def test_steps_that_share_a_slow_port_end_by_their_own_limit():
     job = start(star(3), "all-to-all", 200_000, steps=0)  # planned for 1.6 s
     slow_down(job, 1, 0.09)
     jobs = [Job(job.network, 1, job._shape, name=f"job{n}") for n in range(4)]
     job.network.run(20 * 1.6 + 30)
-    assert not any(each.running for each in jobs)
+    is_prompt = not any(each.running for each in jobs)
+    for each in jobs:
+        finish(each)
+    require(is_prompt, "some passed their limit")

@@ -5,6 +5,8 @@ import sys
 
 import pytest
 
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from tests.torch_backend import test_backend
 from tests.torch_backend.test_backend import HERE, bed, run  # noqa: F401
 
@@ -70,9 +72,10 @@ def test_compiled_experts_give_the_plain_result(said, case):
     assert said.count(f"right: {case}\n") == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their calls do not match")
+@still_open("their calls do not match", "^the calls do not match")
 @pytest.mark.parametrize("case", DIFFERING)
 def test_ranks_may_differ_going_backward(said, case):
+    require(said.count(f"mismatch: {case}\n") < 2, "the calls do not match")
     assert said.count(f"right: {case}\n") == 2
 
 

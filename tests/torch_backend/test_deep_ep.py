@@ -6,6 +6,8 @@ import sys
 
 import pytest
 
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from tests.torch_backend.test_backend import EXAMPLES, HERE, bed, pytestmark, run  # noqa: F401
 
 
@@ -42,9 +44,11 @@ def test_an_argument_is_honoured_or_refused(faults, check):
     assert not faults[check], faults[check][0]
 
 
-@pytest.mark.xfail(strict=True, reason="the second use hangs on the first one's graph")
+@still_open("the second use hangs on the first one's graph", "^the second pass raised")
 def test_two_uses_of_a_route_go_backward_in_turn(faults):
-    assert not faults["two_uses_of_a_route_go_backward_in_turn"]
+    found = faults["two_uses_of_a_route_go_backward_in_turn"]
+    assert all("backward through the graph a second time" in each for each in found), found
+    require(not found, "the second pass raised")
 
 
 @pytest.mark.skipif(not importlib.util.find_spec("megatron"), reason="it is optional")

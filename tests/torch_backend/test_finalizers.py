@@ -6,6 +6,8 @@ import threading
 
 import pytest
 
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from tests.torch_backend import test_queued
 from tests.torch_backend.test_in_flight import agent, direct, filled, group, other_agent  # noqa: F401
 from tests.torch_backend.test_queued import other  # noqa: F401
@@ -111,7 +113,9 @@ def test_a_programs_thread_may_begin_in_the_backend(agent, group):
     assert group.timeweave.failure
 
 
-@pytest.mark.xfail(strict=True, reason="the call needs the thread that the finalizer holds up")
+@still_open(
+    "the call needs the thread that the finalizer holds up", "^the finalizer got .*holding up"
+)
 def test_a_finalizer_on_the_backends_thread_gets_its_result(agent, group, in_next_start):
     outcomes, tensor = [], filled(0)
     direct(group, tensor, filled(1))
@@ -119,4 +123,5 @@ def test_a_finalizer_on_the_backends_thread_gets_its_result(agent, group, in_nex
     in_next_start(lambda: collect(queued.wait, outcomes))
     agent.commit()
     agent.commit()
-    assert queued.wait() and outcomes == [True]
+    assert queued.wait()
+    require(outcomes == [True], f"the finalizer got {outcomes}")

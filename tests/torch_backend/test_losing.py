@@ -4,7 +4,8 @@ import sys
 
 import pytest
 
-from tests.simulation.job import Violation, require
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from tests.torch_backend.test_backend import HERE, pytestmark, run
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.testbed import api
@@ -52,13 +53,13 @@ def test_a_running_callback_or_a_signals_handler_may_yet_send(bed, tmp_path):
     output(bed, tmp_path, "a_callback_or_a_handler_sends")
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="a future might have a callback")
+@still_open("a future might have a callback", "was not answered within")
 def test_a_ring_beside_an_open_future_fails_before_its_timeout(bed, tmp_path):
     said = output(bed, tmp_path, "a_ring_beside_a_future")
     require("wait for each other" in said, said)
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="the search needs rank 0's store")
+@still_open("the search needs rank 0's store", "was not answered within")
 def test_so_does_one_after_rank_0_has_finished(bed, tmp_path):
     said = output(bed, tmp_path, "a_ring_after_rank_0")
     require("wait for each other" in said, said)

@@ -166,7 +166,9 @@ def test_a_readers_end_marks_no_later_result(agent, group, other_agent, other):
     assert reader.wait() and whole[8:].tolist() == [3] * 8
 
 
-@pytest.mark.xfail(strict=True, reason="the mark would be sent by a call that succeeds")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the mark would be sent by a call that succeeds"
+)
 def test_a_failed_calls_output_is_marked_though_another_reads_it(agent, group, other_agent, other):
     direct(other, filled(0), shared := filled(1))
     failing = direct(group, shared, filled(2))

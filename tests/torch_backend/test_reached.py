@@ -220,7 +220,11 @@ def test_a_count_that_lets_a_hook_be_added_is_no_flag():
     assert (failures, model(1)) == (3, 2)
 
 
-@pytest.mark.xfail(strict=True, reason="the search finds only the variable that the hook names")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the search finds only the variable that the hook names",
+)
 def test_the_loops_own_variables_stay_in_step_though_a_hook_names_one():
     phase, samples = 0, [0]
     (model := nn.Identity()).register_forward_hook(lambda *_: print(phase))

@@ -144,7 +144,11 @@ def test_a_count_of_failures_is_no_flag(steps):
     assert len(failures) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="the search finds only the variable that the hook names")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the search finds only the variable that the hook names",
+)
 @pytest.mark.parametrize("make", [list, torch.utils.data.ConcatDataset])
 def test_a_phase_that_a_hook_prints_stays_with_its_data(steps, make):
     phase, seen = None, {}

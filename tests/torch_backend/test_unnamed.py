@@ -406,7 +406,9 @@ def test_a_hooks_flag_is_cleared_when_the_hook_is_taken_away():
             assert model(1) == 30
 
 
-@pytest.mark.xfail(strict=True, reason="flags are looked for only one call away")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="flags are looked for only one call away"
+)
 def test_a_flag_that_is_two_calls_from_its_hook_is_cleared():
     def equip():
         attach(model, double)

@@ -60,6 +60,11 @@ class Stage:
         require(ended, f"no end in {within_s} s: {[each.result for each in programs]}")
         return [each.result for each in programs]
 
+    def timed_results(self, programs: list[Program], due_s: float) -> tuple[list, bool]:
+        """And whether they came within so long. Late ones must still come."""
+        is_prompt = self.kernel.run(due_s, lambda: all(each.ended for each in programs))
+        return self.results(programs, 700), is_prompt
+
     def kill(self, host: int, program: Program) -> None:
         program.die()
         self.cluster.agents[f"h{host}"].die()

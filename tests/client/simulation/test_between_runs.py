@@ -11,6 +11,7 @@ from tests.client.simulation import epochs
 from tests.client.simulation.planting import nothing
 from tests.client.simulation.programs import Script, keywords, staged
 from tests.client.simulation.refusals import OUTDATED, raise_if_refused
+from tests.open_bugs import still_open
 from timeweave import CollectiveError, State, StateError
 from timeweave.client.shards import Shards
 
@@ -467,10 +468,10 @@ def test_a_run_may_end_with_a_call_in_flight_that_a_slower_rank_has_yet_to_make(
         assert Job(stage, program, 3, spares=0).shards() == [10] * 3
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=(StateError, CollectiveError),
-    reason="the step must be made again, and one rank has left its run",
+@still_open(
+    "the step must be made again, and one rank has left its run",
+    "no spare or replacement took|left a run",
+    (StateError, CollectiveError),
 )
 def test_a_host_may_die_while_only_some_ranks_have_met_the_exception_that_ends_a_run():
     def program(job, state, run):

@@ -11,6 +11,8 @@ import pytest
 from tests.client.simulation import mixed
 from tests.client.simulation.programs import Program, staged
 from tests.client.simulation.test_counted import error_of, run, verdict
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from timeweave import CollectiveError, OutcomeUnknown
 from timeweave.agent import clients
 
@@ -190,7 +192,7 @@ def test_reading_an_outcome_writes_nothing(reformed, monkeypatch):
     "while_handling",
     [
         False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the write cannot be seen")),
+        pytest.param(True, marks=still_open("the write cannot be seen", "^the buffer holds 2")),
     ],
 )
 def test_a_reform_spares_a_buffer_that_was_filled_with_the_same_bytes(while_handling, monkeypatch):
@@ -207,7 +209,8 @@ def test_a_reform_spares_a_buffer_that_was_filled_with_the_same_bytes(while_hand
                 return go_on()
         return go_on()
 
-    assert run(work, monkeypatch) == 1
+    held = run(work, monkeypatch)
+    require(held == 1, f"the buffer holds {held}")
 
 
 def test_a_subgroups_own_reform_writes_what_its_parents_did_not(monkeypatch):

@@ -12,6 +12,8 @@ from tests.client.simulation.programs import Script, keywords, staged
 from tests.client.simulation.sharded import sharded, strike
 from tests.client.simulation.test_run import Launch, add_up, between_parts, parts
 from tests.client.simulation.test_spares import ends_of, lose_a_host_before_its_copy_has_arrived
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from timeweave import CollectiveError, State, StateError
 from timeweave.client.shards import choose_wards
 from timeweave.client.state import Part
@@ -200,11 +202,10 @@ def test_a_shard_that_changes_its_shape_is_refused():
         assert isinstance(end, StateError) and "state['w'] has changed" in str(end)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the step's result was lost with its only holder"
-)
+@still_open("the step's result was lost with its only holder", "^it went back by 1$")
 def test_no_step_of_a_sharded_job_is_applied_twice():
-    assert lose_a_host_before_its_copy_has_arrived() == 0
+    steps = lose_a_host_before_its_copy_has_arrived()
+    require(not steps, f"it went back by {steps}")
 
 
 @pytest.mark.parametrize("wrong", ["shape", "steps"])

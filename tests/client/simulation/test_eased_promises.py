@@ -4,13 +4,16 @@ import numpy as np
 
 from tests.client.simulation.programs import staged
 from tests.client.simulation.test_lost_records import restore
-from tests.client.simulation.test_open_bugs import still_open
 from tests.client.simulation.test_programs import fails
+from tests.open_bugs import still_open
 from tests.promises.liveness import ROOT_SILENCE_SHARE, SILENCE_STRETCH_S
 from tests.simulation.job import require
+from timeweave import CollectiveError
 
 
-@still_open("the controllers time a silence from the start of the resumption")
+@still_open(
+    "the controllers time a silence from the start of the resumption", "^the error came late"
+)
 def test_a_restart_does_not_start_a_short_limit_on_silence_again():
     def work(group):
         group.barrier()
@@ -23,8 +26,10 @@ def test_a_restart_does_not_start_a_short_limit_on_silence_again():
         victim.freeze()
         stage.kernel.run(7)
         stage.cluster.restart_agent("h1", away_s=18)
-        errors = stage.results(others, ROOT_SILENCE_SHARE * 8 + SILENCE_STRETCH_S - 7)
+        due_s = ROOT_SILENCE_SHARE * 8 + SILENCE_STRETCH_S - 7
+        errors, is_prompt = stage.timed_results(others, due_s)
         assert [error.ranks for error in errors] == [(3,)] * 3
+        require(is_prompt, "the error came late")
 
 
 def test_a_job_that_has_reformed_since_the_backup_reforms_with_every_rank():
@@ -43,7 +48,7 @@ def test_a_job_that_has_reformed_since_the_backup_reforms_with_every_rank():
         require(stage.results(programs) == [(0, 1, 2)] * 3, "the reform was refused")
 
 
-@still_open("an error that the program has met ends all of its messages")
+@still_open("an error that the program has met ends all of its messages", "^the message failed")
 def test_a_message_to_a_live_rank_follows_the_error_of_an_exit():
     def work(group):
         group.barrier()
@@ -56,10 +61,11 @@ def test_a_message_to_a_live_rank_follows_the_error_of_an_exit():
 
     with staged(3) as stage:
         results = stage.results(stage.launch(work, range(3)))
-        require(results == [True, True, None], "the message failed")
+        require(not isinstance(results[0], CollectiveError), "the message failed")
+        assert results == [True, True, None]
 
 
-@still_open("the caller's own thread waits for the buffer")
+@still_open("the caller's own thread waits for the buffer", "^starting it blocked")
 def test_a_call_on_a_busy_buffer_starts_at_once():
     def work(group):
         stage.sleep(5 * group.rank)
@@ -67,6 +73,7 @@ def test_a_call_on_a_busy_buffer_starts_at_once():
         calls = [group.start.all_reduce(data, data) for _ in range(2)]
         taken_s = stage.kernel.now() - since_s
         calls[-1].wait()
+        assert data.tolist() == [4] * 4
         return taken_s
 
     with staged(2) as stage:

@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 
 from tests.client.simulation.programs import Script, staged
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from timeweave import CollectiveError
 
 SIZE = 4
@@ -199,7 +201,7 @@ def test_but_one_that_can_still_end_is_spared(wait):
         assert stage.results(stage.launch(work, range(3), timeout_s=600)) == [True] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Python's exit passes it on")
+@still_open("only Python's exit passes it on", "^some name only a healthy host")
 def test_a_rank_that_ends_abruptly_after_an_error_passes_on_the_lost_host():
     def work(group):
         pairs = neighbours(group)
@@ -213,4 +215,6 @@ def test_a_rank_that_ends_abruptly_after_an_error_passes_on_the_lost_host():
         programs = stage.launch(work, range(SIZE))
         stage.kernel.run(3)
         stage.kill(3, programs[3])
-        assert [error.hosts for error in stage.results(programs[:3], 30)] == [("h3",)] * 3
+        errors = stage.results(programs[:3], 30)
+        assert all(error.hosts == ("h3",) or error.kind == "left" for error in errors)
+        require(all(error.hosts == ("h3",) for error in errors), "some name only a healthy host")

@@ -5,6 +5,8 @@ import pytest
 from tests.client.simulation.planting import nothing
 from tests.client.simulation.programs import staged
 from tests.client.simulation.test_between_runs import OUTDATED, Job
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from timeweave import State
 
 
@@ -90,9 +92,7 @@ def test_a_replica_corrects_the_spare():
         assert job.shards() == [14, 24, 14, 24]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="those who live see a program that changes nothing"
-)
+@still_open("those who live see a program that changes nothing", "^its change was dropped")
 @pytest.mark.parametrize("depends_on", ["a variable", "another state"])
 def test_a_change_that_only_the_lost_rank_knew_of_is_not_dropped(depends_on):
     def program(job, state, run):
@@ -107,4 +107,6 @@ def test_a_change_that_only_the_lost_rank_knew_of_is_not_dropped(depends_on):
         job = Job(stage, program if "state" in depends_on else with_a_variable(by_rank_1_alone))
         job.reach(10)
         job.kill(1)
-        assert (1, 14) not in job.ends()
+        ends = job.ends()
+        assert {it for it in ends if type(it) is tuple} <= {(0, 14), (1, 14), (1, 24), (2, 14)}
+        require((1, 14) not in ends, "its change was dropped")

@@ -6,6 +6,8 @@ import pytest
 from tests.client.simulation import agreement
 from tests.client.simulation.programs import staged
 from tests.client.simulation.test_counted import error_of
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 
 
 def move(group, length=1):
@@ -130,7 +132,7 @@ def test_a_host_that_is_lost_during_anothers_restart_is_named_in_the_fields(faul
         assert stage.results(programs[:3]) == [(True, (3,), ("h3",))] * 3
 
 
-needs_python = pytest.mark.xfail(strict=True, reason="its rank must sum between the two steps")
+needs_python = still_open("its rank must sum between the two steps", "^it is called late")
 
 
 @pytest.mark.parametrize("call", ["broadcast", pytest.param("sum in order", marks=needs_python)])
@@ -148,10 +150,12 @@ def test_a_rank_that_has_started_its_call_is_not_late_while_it_holds_pythons_loc
 
     with staged(3) as stage:
         programs = stage.launch(work, range(3), timeout_s=30)
-        assert stage.results(programs) == [True] * 3
+        results = stage.results(programs)
+        require(set(map(str, results)) != {"late"}, "it is called late")
+        assert results == [True] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cut is not yet known")
+@still_open("the cut is not yet known", "^its kind is late")
 def test_a_cut_just_before_the_arrival_timeout_makes_no_sender_late():
     def work(group):
         move(group)
@@ -161,4 +165,5 @@ def test_a_cut_just_before_the_arrival_timeout_makes_no_sender_late():
         return error_of(move, group).kind
 
     with staged(2) as stage:
-        assert stage.results(stage.launch(work, range(2), timeout_s=30)[1:]) == ["silent"]
+        (kind,) = stage.results(stage.launch(work, range(2), timeout_s=30)[1:])
+        require(kind == "silent", f"its kind is {kind}")

@@ -4,14 +4,14 @@ import numpy as np
 import pytest
 
 from tests.client.simulation.programs import Program, staged
-from tests.simulation.job import Violation, require
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 
 
-def still_open(reason: str):
-    return pytest.mark.xfail(strict=True, raises=Violation, reason=reason)
-
-
-@still_open("nothing makes the other end of that route, so it needs a controller until it is used")
+@still_open(
+    "nothing makes the other end of that route, so it needs a controller until it is used",
+    "^the receive failed: .*controller",
+)
 @pytest.mark.parametrize("why", ["several ranks", "a rank has left"])
 def test_no_unused_route_needs_a_controller_long_after_a_restart(why):
     def work(group):
@@ -27,10 +27,15 @@ def test_no_unused_route_needs_a_controller_long_after_a_restart(why):
         stage.cluster.restart_agent("h2", away_s=1)
         stage.kernel.run(15)
         stage.cluster.pause_leader(40)
-        require(stage.results(programs[:2]) == [True] * 2, "the receive failed")
+        results = stage.results(programs[:2])
+        require(results[0] is True, f"the receive failed: {results[0]}")
+        assert results[1] is True
 
 
-@still_open("a kill looks like an exit with no close, after which other ranks may still answer")
+@still_open(
+    "a kill looks like an exit with no close, after which other ranks may still answer",
+    "^it heard late",
+)
 def test_a_receive_from_any_rank_hears_of_a_death_within_seconds():
     def work(group):
         group.barrier()
@@ -40,4 +45,6 @@ def test_a_receive_from_any_rank_hears_of_a_death_within_seconds():
         programs = stage.launch(work, range(3))
         stage.kernel.run(3)
         programs[2].die()
-        stage.results(programs[:1], within_s=6)
+        is_prompt = stage.kernel.run(6, lambda: programs[0].ended)
+        assert stage.results(programs[:1], 24)[0].ranks == (2,)
+        require(is_prompt, "it heard late")

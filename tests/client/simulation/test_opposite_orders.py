@@ -9,7 +9,8 @@ import pytest
 
 from tests.client.simulation.kernel import OWNER
 from tests.client.simulation.programs import staged
-from tests.simulation.job import Violation, require
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from timeweave import CollectiveError
 
 
@@ -185,6 +186,13 @@ def test_a_signals_handler_may_yet_send():
         assert stage.results(stage.launch(work, range(2), timeout_s=600)) == [True] * 2
 
 
+def errors_within(due_s, stage, programs):
+    errors, is_prompt = stage.timed_results(programs, due_s)
+    assert all(isinstance(each, CollectiveError) for each in errors)
+    require(is_prompt, "they failed late")
+    return errors
+
+
 @pytest.mark.parametrize(
     "handler",
     [
@@ -193,7 +201,7 @@ def test_a_signals_handler_may_yet_send():
         partial(asyncio.Runner()._on_sigint, main_task=None),
         pytest.param(
             lambda *_: None,
-            marks=pytest.mark.xfail(strict=True, raises=Violation, reason="it might make a call"),
+            marks=still_open("it might make a call", "^they failed late"),
         ),
     ],
     ids=["ignored", "Python's", "asyncio's", "the program's"],
@@ -204,7 +212,7 @@ def test_a_handler_that_makes_no_call_hides_no_ring(handler):
         return group.recv(np.zeros(1), 1 - group.rank)
 
     with staged(2) as stage:
-        errors = stage.results(stage.launch(work, range(2), timeout_s=600), 30)
+        errors = errors_within(30, stage, stage.launch(work, range(2), timeout_s=600))
         assert [each.kind for each in errors] == ["mismatch"] * 2
 
 
@@ -222,13 +230,13 @@ def test_a_subgroup_that_was_used_and_dropped_makes_no_ring(late_s):
         assert stage.results(stage.launch(work, range(3), timeout_s=600)) == [True] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="such a receive needs no rank by itself")
+@still_open("such a receive needs no rank by itself", "^they failed late")
 def test_three_ranks_that_all_receive_from_any_fail_in_30_s():
     with staged(3) as stage:
-        stage.results(stage.launch(lambda group: group.recv(np.zeros(1)), range(3)), 30)
+        errors_within(30, stage, stage.launch(lambda group: group.recv(np.zeros(1)), range(3)))
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="a ring must be told of twice")
+@still_open("a ring must be told of twice", "^they failed late")
 def test_a_pause_does_not_put_off_the_error_of_opposite_orders():
     def work(group):
         [group.subgroup([0, 1], name) for name in "ab"][group.rank].barrier()
@@ -239,4 +247,4 @@ def test_a_pause_does_not_put_off_the_error_of_opposite_orders():
         for each in programs[1], stage.cluster.agents["h1"]:
             each.freeze()
             stage.cluster.world.after(14.5, each.thaw)
-        stage.results(programs, 20.5)
+        errors_within(20.5, stage, programs)

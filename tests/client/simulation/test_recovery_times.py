@@ -5,9 +5,9 @@ import pytest
 
 import timeweave
 from tests.client.simulation.programs import Script, keywords, staged
-from tests.client.simulation.test_open_bugs import still_open
 from tests.client.simulation.test_programs import fails
 from tests.client.simulation.test_unseen_crash import SOON_S
+from tests.open_bugs import still_open
 from tests.simulation.job import require
 
 
@@ -51,7 +51,9 @@ def survivors_go_on_soon(first, second, with_leader):
         if with_leader:
             stage.cluster.kill_leader()
         second(stage, programs.pop(2))
-        assert stage.results(programs, SOON_S) == [(0, 1, 3)] * 3
+        results, is_prompt = stage.timed_results(programs, SOON_S)
+        assert results == [(0, 1, 3)] * 3
+        require(is_prompt, "they went on late")
 
 
 @pytest.mark.parametrize("with_leader", [False, True])
@@ -67,13 +69,19 @@ def test_nor_has_a_cut_or_a_crash_after_a_ranks_exit(second, with_leader):
     survivors_go_on_soon("rank", second, with_leader)
 
 
-@still_open("no leader saw its connection close, and the other agents are not asked to knock")
+@still_open(
+    "no leader saw its connection close, and the other agents are not asked to knock",
+    "^they went on late",
+)
 @pytest.mark.parametrize("second", [kill_agent, kill_host])
 def test_a_crash_during_an_election_is_not_taken_for_a_pause(second):
     survivors_go_on_soon("rank", second, with_leader=True)
 
 
-@still_open("a reform that follows no failure allows for a pause of 15 s, whatever the limit")
+@still_open(
+    "a reform that follows no failure allows for a pause of 15 s, whatever the limit",
+    "^the job stood still",
+)
 def test_a_short_limit_on_silence_holds_between_two_runs():
     def main(rank):
         state = timeweave.State({"n": np.zeros(1)})

@@ -1,11 +1,11 @@
 """A process whose rank has gone to another, but which lives on in its old subgroup."""
 
 from tests.client.simulation.programs import Program, staged
-from tests.client.simulation.test_open_bugs import still_open
+from tests.open_bugs import still_open
 from tests.simulation.job import require
 
 
-@still_open("an agent that is away lists no process as alive")
+@still_open("an agent that is away lists no process as alive", "it has exited")
 def test_a_replaced_process_is_not_called_exited_while_its_own_agent_restarts():
     def work(group):
         part = group.subgroup(range(3))
