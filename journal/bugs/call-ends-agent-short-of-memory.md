@@ -9,7 +9,7 @@ frames, as when its buffer is full, and the run that keeps most partial sums fai
 `MemoryError` first. An errand that meets one starts again.
 
 **Left.** The pump still aborts if it cannot get a few hundred bytes even after giving up a reserve of 8 MiB. [A cgroup's limit](cgroup-kills-agent.md) fails no
-allocation.
+allocation. The abort has no test: Python needs memory too, so a real limit ends either at random, and a tester could not reach it.
 
 **Cost.** One `mmap` and `munmap` for each 4 MiB by which the buffers pass their peak, and for each step of over 4,096 rows.
 

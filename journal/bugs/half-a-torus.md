@@ -14,7 +14,7 @@ Frames take a path by those hosts alone, if there is one, once three others are 
 | A fixed price on every other host | No failure, but it could outweigh a dead link for good where such hosts are the only way |
 | That price on every other try; or one that fades as strikes grow | 11 and 7 of 30 failed |
 
-**Still open.** Where the only way left winds through other hosts, it is found by trial. Of 600 small groups on that torus, about 50 fail, and 63 did before. Each had lost at least ten hosts or cables at once.
-A flood of probes would find any way, but would be a new protocol.
+**Left by that fix.** Where the only way left wound through other hosts, it was found by trial. Of 600 small groups on that torus, about 50 failed, and 63 did before. Each had lost at least ten hosts or cables at once.
+[Scouts](../suspects.md#scouts) now search for such a way.
 
-**Tests.** `tests/simulation/test_half_a_torus.py`. The second is expected to fail.
+**Tests.** `tests/simulation/test_half_a_torus.py`. The second was expected to fail until the scouts came.

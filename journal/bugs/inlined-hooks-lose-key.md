@@ -9,4 +9,4 @@ original had been freed. 0.3.0 did the same, and the fix for [checkpoints](check
 
 **Test.** `hooks_that_are_compiled_in` in `tests/torch_backend/compiled_experts.py`.
 
-**What remains.** PyTorch's private `saved_tensors_hooks_filtering_mode` can still hand them to such hooks. That was read in its source, not tried.
+**What remains.** PyTorch's private `saved_tensors_hooks_filtering_mode` can still hand them to such hooks. That was read in its source, not tried, so it has no test.

@@ -6,17 +6,21 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from timeweave.agent import library
 from timeweave.agent.lanes import pack_lane
 from timeweave.agent.packets import SLOTS, Packets
 
 LOOPBACK = "127.0.0.1"
-AN_HOUR_ON = """
+STEPPED_CLOCK = """
 #include <time.h>
 int __real_clock_gettime(clockid_t, struct timespec *);
 int __wrap_clock_gettime(clockid_t clock, struct timespec *time) {
     __real_clock_gettime(clock, time);
-    time->tv_sec += 3600 * (clock == CLOCK_REALTIME);
+    time->tv_sec += STEP_S * (clock == CLOCK_REALTIME);
     return 0;
 }
 """
@@ -70,8 +74,12 @@ def test_more_than_a_batch_is_read_in_order_with_the_times_of_arrival():
     close(sender, receiver)
 
 
-def test_a_step_of_the_wall_clock_misdates_no_datagram(tmp_path, monkeypatch):
-    (tmp_path / "clock.c").write_text(AN_HOUR_ON)
+BELIEVED = still_open("an age of under a minute is believed", "it looks older")
+
+
+@pytest.mark.parametrize("step_s", [3600, pytest.param(30, marks=BELIEVED)])
+def test_a_step_of_the_wall_clock_misdates_no_datagram(tmp_path, monkeypatch, step_s):
+    (tmp_path / "clock.c").write_text(STEPPED_CLOCK.replace("STEP_S", str(step_s)))
     source = Path(library.__file__).with_name("native") / "packets.c"
     build = "cc", "-shared", "-fPIC", "-Wl,--wrap=clock_gettime", "-o", tmp_path / "stepped.so"
     subprocess.run([*build, source, tmp_path / "clock.c"], check=True)
@@ -80,4 +88,4 @@ def test_a_step_of_the_wall_clock_misdates_no_datagram(tmp_path, monkeypatch):
     packets.send([pack_lane("0.0.0.0", *own.getsockname())], b"vote")
     ((_, arrived_s),) = read(packets)
     close(packets)
-    assert arrived_s >= began_s
+    require(arrived_s >= began_s, "it looks older than it is")
