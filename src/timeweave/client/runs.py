@@ -150,7 +150,7 @@ def run(
         """Rules 3, 5 and 6."""
         stop = course.stops.get(course.run)
         state.pass_over(step := stop.step if stop else steps)
-        course.finish(has_taken_part=False)
+        course.finish(state, has_taken_part=False)
         error = _like_that_of(stop) if stop else None
         if state.sections and course.is_opening and (error is not None or not stop):
             with course.being_behind(), suppress(JobEnded, Overtaken):
@@ -165,7 +165,7 @@ def run(
         try:
             take_part()
             assert course
-            course.finish(has_taken_part=True)
+            course.finish(state, has_taken_part=True)
         except JobEnded as error:
             if not course:
                 raise
@@ -387,6 +387,7 @@ class Course:
         state.keeper, self._keeper, keeper.code = keeper, weakref.ref(keeper), code
         keeper.run, keeper.is_behind = self.run - self._is_behind, self._is_behind
         keeper.bystanders = self._bystanders
+        self._bystanders.note_run(state, keeper.run)
         self._keepers.add(keeper)
         return keeper
 
@@ -400,7 +401,8 @@ class Course:
             self._group, self._last_joiner = None, group._joiner
             loops.note_ending(self.first)
 
-    def finish(self, has_taken_part: bool) -> None:
+    def finish(self, state: State, has_taken_part: bool) -> None:
+        self._bystanders.note_run(state, self.run)
         self.run += 1
         if not has_taken_part:
             for keeper in self._keepers:
