@@ -80,3 +80,30 @@ def test_a_place_whose_processes_restart_in_turn_is_not_split_with_a_drained_hos
             job.ranks[rank] = job.new_rank(rank)
         job.make_steps(3, within_s=30)
         assert job.present == ("h1", "h1")
+
+
+@pytest.mark.parametrize("for_s", [12, 60])
+@pytest.mark.parametrize("restarts", ["h1", "h2"])
+@pytest.mark.parametrize("moves", [["h0"], ["h1", "h0"]], ids=len)
+def test_idle_hosts_and_a_restarted_member_do_not_overrule_a_paused_one(moves, restarts, for_s):
+    with sharded(hosts=2, parts=("own",)) as job:
+        for host in moves:
+            strike(job, "drain", host, 10)
+            job.run(15)
+        assert set(job.present) == {"h1", "h2"}
+        strike(job, "freeze", "h2" if restarts == "h1" else "h1", for_s)
+        strike(job, "kill", restarts, 1)
+        job.run(1)
+        job.make_steps(3)
+        assert not job.loads
+
+
+def test_but_they_go_on_without_one_that_stays_silent():
+    with sharded(hosts=2, parts=("own",), rejoin_timeout_s=40) as job:
+        strike(job, "drain", "h0", 10)
+        job.run(15)
+        strike(job, "freeze", "h2")
+        strike(job, "kill", "h1", 1)
+        job.may_load = True
+        job.run(2)
+        job.make_steps(3, within_s=60)

@@ -15,7 +15,8 @@ A *member* was in the present generation; anyone else is an *outsider*. The rule
 5. Hosts are left out if they cannot reach the others now (see `muster`), or else for the ranks'
    blame (see `blame`). But half must remain, or `min_size`.
 6. An outsider must have been in the launch, or show its id. If such outsiders stand for every rank,
-   they go on as in rule 1. Idle processes alone never do. Nobody goes on in a run that has ended.
+   they go on as in rule 1, after waiting for any member that may live and has no successor among
+   them. Idle processes alone never do. Nobody goes on in a run that has ended.
 7. A step counts only if a member saw it commit. Where those who came are too few to be sure that
    none did, they are told so, and go on only if they ask to `discard` it. But if a parent's
    reform has settled the step (see `endings`), that stands.
@@ -265,9 +266,10 @@ def decide(
     """The next generation, or what it still waits for.
 
     `arrivals` are in order of first arrival, and `alive` are members' ranks that are known to be.
-    The last member came `quiet_s` ago and the first `waited_s` ago. `may_be_running` is whether
-    the controllers have yet to hear of the present generation's end. `gave_up` are ranks that
-    came and stopped waiting. `contacts` is None while hosts are testing their data links.
+    The last member came `quiet_s` ago and the first `waited_s` ago; with none, that is since the
+    last outsider came. `may_be_running` is whether the controllers have yet to hear of the present
+    generation's end. `gave_up` are ranks that came and stopped waiting. `contacts` is None while
+    hosts are testing their data links.
     `away` are the processes that have not come, and may be alive.
     """
     if record:
@@ -292,7 +294,10 @@ def decide(
         outcome = _launch(record, as_launched, bool(alive), may_be_running, gave_up)
         if record and isinstance(outcome, Wait) and (again := record.restarted(outsiders)):
             other = _launch(record, again, bool(alive), may_be_running, gave_up)
-            return other if isinstance(other, Record) else outcome
+            outcome = other if isinstance(other, Record) else outcome
+        if record and isinstance(outcome, Record):
+            taken = [join for join in outsiders if join.ticket in outcome.tickets]
+            return _await_members(record, taken, away, waited_s) or outcome
         return outcome
     if all(join.resuming for join in members):
         if missing := ranks_of(record.membership.members) - ranks_of(members):
@@ -310,6 +315,24 @@ def decide(
     return _mixed_protocols(members) or _reform(
         record, members, outsiders, alive, quiet_s, waited_s, contacts, known, spares, away
     )
+
+
+def _await_members(
+    record: Record, taken: Sequence[Join], away: Sequence[Stray], waited_s: float
+) -> Wait | None:
+    """Rule 6. Once ranks have moved, to ask for one does not show that its holder has ended."""
+    if not all(join.spares and record.may_admit(join) for join in taken):
+        return None
+    new = {origin for join in taken if join.generation < 0 for origin in join.origins}
+    members = (it for it in away if it.newest.origin > record.membership.generation)
+    hosts = [it.member.host for it in members if not new.issuperset(it.origins)]
+    wait_s = max(join.custody.wait_s if join.custody else join.patience_s for join in taken)
+    return _await_holders(hosts) if hosts and waited_s < wait_s else None
+
+
+def _await_holders(hosts: Iterable[str]) -> Wait:
+    named = ", ".join(sorted(hosts)[:MAX_NAMED_HOSTS]) or "an idle host"
+    return Wait(f"the last copy of a part of the state may be on {named}", for_holder=True)
 
 
 def ranks_of(holders: Iterable[Join | Member | Holding]) -> set[int]:
@@ -493,9 +516,7 @@ def _reform(
         suspects = frozenset()  # all blame a root that they lose
     wait_s = max((join.custody.wait_s for join in members if join.custody), default=0)
     if waited_s < wait_s and custodian.must_wait(kept, away, [j for j in members if j.host in far]):
-        hosts = ", ".join(sorted(far.union(it.member.host for it in away))[:MAX_NAMED_HOSTS])
-        reason = f"the last copy of a part of the state may be on {hosts or 'an idle host'}"
-        return Wait(reason, for_holder=True)
+        return _await_holders(far.union(it.member.host for it in away))
     first_step = 0 if record.run_generation > old.generation else record.first_step
     told = [join for join in (*members, *kept) if join.run == record.run]
     following = _next(record, kept, step, suspects).as_told(told, first_step)

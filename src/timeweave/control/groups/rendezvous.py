@@ -595,6 +595,9 @@ class Rendezvous:
                 away = self._attendance.away(record, joins, exits)
         elif record and not members:
             alive, running = self._attendance.still_running(record, joins, signs)
+            if any(join.spares for join in joins):
+                away = self._attendance.away(record, joins, exits)
+                waited_s = now - max(each.first_s for each in arrivals)
         meeting.is_running = bool(members or alive) or any(join.running for join in joins)
         meeting.is_deserted = not meeting.is_running and self._attendance.is_deserted(record)
         meeting.is_resting = meeting.is_deserted and self._attendance.is_resting(record)
