@@ -194,7 +194,12 @@ def joined(
     def join(identity: Identity, request: Join) -> Group:
         requests.append(replace(first_request(identity, request, spares), keeps_ranks=keeps_ranks))
         idle = Idle(requests[0], rejoin_timeout_s, on_replaced)
-        return enter(identity, requests[0], rejoin_timeout_s, idle)
+        since_s = time.monotonic()
+
+        def ask() -> Join:
+            return replace(requests[0], custody=custody_of(None, since_s, rejoin_timeout_s))
+
+        return enter(identity, requests[0], rejoin_timeout_s, idle, ask)
 
     try:
         with connect(_join=join, **keywords) as group:

@@ -114,7 +114,7 @@ def run(
         is_new_call = not course
         course = Course.of(identity, first := loops.first_request(identity, request, spares))
         if is_new_call:
-            course.note_call(state)
+            course.note_call(state, last)
         return course.enter(identity, first, state, code, last, min_size, rejoin_timeout_s)
 
     def take_part() -> None:
@@ -153,7 +153,7 @@ def run(
         course.finish(state, has_taken_part=False)
         error = _like_that_of(stop) if stop else None
         if state.sections and course.is_opening and (error is not None or not stop):
-            with course.being_behind(), suppress(JobEnded, Overtaken):
+            with course.being_behind(state, last), suppress(JobEnded, Overtaken):
                 take_part()
             if state.number == NOT_HELD:
                 state.pass_over(step)
@@ -240,6 +240,7 @@ class Course:
         self._present = 0  # the run that the job was last heard to be in
         self._opening = -1  # that run, if it had yet to make a step with its shards
         self._is_behind = False
+        self._cut_short: tuple[object, float] | None = None  # a call's state and steps, meanwhile
         self._awaited_in: Group | None = None  # where it was behind
         self._place = self.first  # its ranks, and the generation that it was last in
         self._idle: Idle | None = None  # of its last wait for a place
@@ -280,14 +281,21 @@ class Course:
         return self.run == self._opening
 
     @contextmanager
-    def being_behind(self) -> Iterator[None]:
+    def being_behind(self, state: State, steps: float) -> Iterator[None]:
         self._is_behind = True
         try:
             yield
+        except BaseException:
+            if state.number == NOT_HELD and steps < inf:
+                self._cut_short = weakref.ref(state), steps
+            raise
         finally:
             self._is_behind = False
 
-    def note_call(self, state: State) -> None:
+    def note_call(self, state: State, steps: float) -> None:
+        if self._cut_short == (weakref.ref(state), steps):  # it repeats a call that was counted
+            self.run -= 1
+        self._cut_short = None
         if self._resting:
             self._resting.has_ended = False
         self._bystanders.note_call(state, self.run + (self._raised_at is not None))
@@ -426,7 +434,7 @@ class Course:
             return self._present
         joiner, question = Joiner(self._identity), replace(self._place, asks_run=True)
         start_s = answered_s = seen_s = time.monotonic()
-        told = Answer()
+        told, lost_s = Answer(), -inf
         with closing(joiner):
             while True:
                 answer, now_s = joiner.ask_once(question, POLL_S), time.monotonic()
@@ -450,15 +458,16 @@ class Course:
                     told, answered_s = answer, now_s
                 if answer.resting or not (answer.noted or told.is_host_lost):
                     seen_s = now_s
+                lost_s = now_s if told.is_host_lost else lost_s
                 rest_s = longest_rest_s(self._place, self.run, timeout_s)
                 if now_s > min(seen_s + UNSEEN_S, answered_s + UNANSWERED_S, start_s + rest_s):
                     if answer.unfinished and self._is_late:
                         raise StateError(RESTARTED) from None
                     if told.failed:
                         raise Deserted(FAILED) from None
-                    if not told.is_host_lost:
+                    if now_s > lost_s + UNSEEN_S:  # an agent may be heard before its ranks are
                         return None
-                    if now_s > seen_s + timeout_s:
+                    if told.is_host_lost and now_s > seen_s + timeout_s:
                         raise Deserted(LOST) from None
                 time.sleep(ASK_EVERY_S)
 

@@ -287,6 +287,43 @@ def test_a_change_after_such_an_interruption_is_not_dropped_with_a_lost_rank(mon
         assert all(OUTDATED in str(end) for end in job.ends())
 
 
+@pytest.mark.parametrize("repeats", [True, False])
+def test_a_spare_that_is_interrupted_behind_a_further_run_keeps_count(repeats, monkeypatch):
+    def interrupted(joiner, request, timeout_s, real=Joiner._ask):
+        if request.is_spare and request.run == 1 and request.custody and signals:
+            raise signals.pop()
+        return real(joiner, request, timeout_s)
+
+    def program(job, state, run):
+        for steps in 3, 6, 30:
+            for _ in range(1 + repeats):
+                with suppress(LookupError):
+                    run(state, job.compute, job.apply, steps)
+                    break
+            stage.sleep(4 * (state.rank == 1))
+
+    signals = [LookupError()]
+    monkeypatch.setattr(Joiner, "_ask", interrupted)
+    with staged(4) as stage:
+        (job := Job(stage, program)).reach(10)
+        job.kill(1)
+        assert job.shards() == [30] * 3 and not signals
+
+
+def test_a_spare_stays_as_the_only_member_wakes_from_a_pause_between_runs():
+    def program(job, state, run):
+        for steps in 2, 4, 6:
+            run(state, job.compute, job.apply, steps)
+            stage.sleep(16 * (steps == 4 and state.rank >= 0))
+
+    with staged(2) as stage:
+        (job := Job(stage, program, 2)).reach(4)
+        for each, for_s in (stage.cluster.agents["h0"], 12), (job.scripts[0], 13):
+            each.freeze()
+            stage.cluster.world.after(for_s, each.thaw)
+        assert stage.kernel.run(30, lambda: job.step == 5) and not job.scripts[1].ended
+
+
 class EndOfEpoch(Exception):
     def __init__(self, loss=None):
         self.loss = loss

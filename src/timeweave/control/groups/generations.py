@@ -326,7 +326,7 @@ def _await_members(
     new = {origin for join in taken if join.generation < 0 for origin in join.origins}
     members = (it for it in away if it.newest.origin > record.membership.generation)
     hosts = [it.member.host for it in members if not new.issuperset(it.origins)]
-    wait_s = max(join.custody.wait_s if join.custody else join.patience_s for join in taken)
+    wait_s = max((join.custody.wait_s for join in taken if join.custody), default=0)
     return _await_holders(hosts) if hosts and waited_s < wait_s else None
 
 
