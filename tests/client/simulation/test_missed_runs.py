@@ -310,7 +310,7 @@ def test_a_spare_that_is_interrupted_behind_a_further_run_keeps_count(repeats, m
         assert job.shards() == [30] * 3 and not signals
 
 
-def test_a_spare_stays_as_the_only_member_wakes_from_a_pause_between_runs():
+def spare_stays_through_a_pause(agent_s):
     def program(job, state, run):
         for steps in 2, 4, 6:
             run(state, job.compute, job.apply, steps)
@@ -318,10 +318,19 @@ def test_a_spare_stays_as_the_only_member_wakes_from_a_pause_between_runs():
 
     with staged(2) as stage:
         (job := Job(stage, program, 2)).reach(4)
-        for each, for_s in (stage.cluster.agents["h0"], 12), (job.scripts[0], 13):
+        for each, for_s in (stage.cluster.agents["h0"], agent_s), (job.scripts[0], 13):
             each.freeze()
             stage.cluster.world.after(for_s, each.thaw)
-        assert stage.kernel.run(30, lambda: job.step == 5) and not job.scripts[1].ended
+        return stage.kernel.run(30, lambda: job.step == 5) and not job.scripts[1].ended
+
+
+def test_a_spare_stays_as_the_only_member_wakes_from_a_pause_between_runs():
+    assert spare_stays_through_a_pause(agent_s=12)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its agent lists no frozen process")
+def test_a_spare_stays_while_only_the_members_process_is_paused_between_runs():
+    assert spare_stays_through_a_pause(agent_s=0)
 
 
 class EndOfEpoch(Exception):
