@@ -17,3 +17,6 @@ Refusing every checkpoint of an earlier run would need no look. It would also en
 **Test.** `test_a_change_inside_an_object_is_not_skipped_by_an_earlier_runs_checkpoint` in `tests/client/simulation/test_between_runs.py`, and `tests/client/test_likeness.py`.
 
 `test_a_hidden_change_is_not_skipped_by_an_earlier_runs_checkpoint` shows both open cases, with 237 for 230, and is expected to fail.
+
+Refusing every checkpoint of an earlier run was then tried. Both cases passed. But plain loops of epochs that change nothing lost their checkpoint, in `test_functions_are_judged_by_their_source_and_variables` and `test_an_earlier_runs_checkpoint_counts_if_its_steps_would_be_the_same`, so it was undone.
+No look at the process can pass both kinds: a program whose file was changed from outside has the same memory as one whose file was not. That does not hold for a library's private fields. Reading those was not tried, since any cache there would outdate a checkpoint.

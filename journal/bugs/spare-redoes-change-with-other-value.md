@@ -14,4 +14,7 @@ The first fix compared the spare's change with the survivors'. It passed wrong c
 
 **Open.** For the same reason, a change that only the lost rank would make looks like no change. Refusing that would end every sharded job that loses a host between runs. After another `State`'s run the spare has no rank between the runs, so there any change to one shard is of that kind. `test_a_change_that_only_the_lost_rank_knew_of_is_not_dropped` shows both.
 
+That refusal was then tried: no shard counted without a replica or the lost rank's digest. Both cases of the test passed. But a job that only sets a replicated rate between two runs ended at one kill there, in `test_a_rate_that_is_set_between_two_runs_outlasts_a_fault_there`, so it was undone.
+No rule can pass both kinds. Take the test's program, and the same with its change left out. The spare skips that branch, so every process that lives makes the same calls with the same bytes in both. They must get the same outcome, and the second is an ordinary program.
+
 **Test.** `tests/client/simulation/test_heirs.py`, and `test_a_spare_does_not_make_a_change_again_with_another_value` in `tests/client/simulation/test_missed_runs.py`.
