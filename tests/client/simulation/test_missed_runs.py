@@ -183,6 +183,18 @@ def test_a_drain_in_training_does_not_end_a_job_with_sharded_scores(scores_are):
         assert job.shards() == [24] * 3
 
 
+@pytest.mark.xfail(strict=True, raises=StateError, reason="its arrays may be those of either rank")
+def test_nor_one_that_makes_its_sharded_scores_only_after_the_drain():
+    def program(job, state, run):
+        run(state, job.compute, job.apply, 24)
+        run(State(sharded={"hits": np.zeros(1)}), job.compute, nothing, 2)
+
+    with staged(4) as stage:
+        (job := Job(stage, program)).reach(5)
+        stage.cluster.drained.add("h0")
+        assert job.shards(refusal="a new sharded State needs every rank") == [24] * 3
+
+
 def killed_after_a_change_by_a_variable(stage, what):
     def program(job, state, run):
         losses = []
