@@ -68,12 +68,9 @@ def test_a_root_that_pauses_and_is_then_lost_forgets_no_fault(
     assert last_error_s(job) < at_s + 30
 
 
-SPARED = pytest.mark.xfail(raises=AssertionError, reason="a spared step has eight times its limit")
-
-
 @pytest.mark.parametrize(
     ("planned_s", "queue_kib", "slowed", "factor", "at_s"),
-    [(3, 32, 2, 0.1, 20), pytest.param(4, 128, 1, 0.085, 34, marks=SPARED), (6, 128, 0, 0.068, 65)],
+    [(3, 32, 2, 0.1, 20), (4, 128, 1, 0.085, 34), (6, 128, 0, 0.068, 65)],
 )
 def test_a_port_that_slows_again_fails_a_spared_step_in_time(
     planned_s, queue_kib, slowed, factor, at_s
@@ -82,6 +79,28 @@ def test_a_port_that_slows_again_fails_a_spared_step_in_time(
     job.at(0, slow_down, slowed, factor)
     job.at(at_s, crawl, slowed)
     assert last_error_s(job) < at_s + 30
+
+
+@pytest.mark.parametrize("at_s", [30, 50])
+def test_so_does_one_that_slows_again_in_the_first_of_two_steps(at_s):
+    job = LongCall(4, steps=2, queue_kib=32)
+    job.at(0, slow_port, 3, (1,), 0.1)
+    job.at(at_s, slow_port, 3, (1,), 0.02)
+    assert at_s < last_error_s(job) < at_s + 30
+
+
+def test_the_slow_start_of_a_second_step_is_no_second_slowing():
+    job = LongCall(2, 31, steps=2, queue_kib=64)
+    job.at(0.8, slow_down, 2, 0.063)
+    assert all(after_s < 30.8 for after_s, _ in job.errors())
+
+
+@pytest.mark.parametrize("paused", [0, 1, 3])
+def test_nor_is_a_pause(paused):
+    job = LongCall(6)
+    job.at(0, slow_down, 1, 0.1)
+    job.pause(paused, 34, 14.5)
+    assert not job.errors()
 
 
 @cache

@@ -7,6 +7,7 @@ HIDING_S behind, since hosts on healthy links hide a slow one until they are don
 A step that is set to pass its limit is a trouble of that date, which each host then times by
 itself. A call that has no such trouble after SPARED_S could only fail late, so it is *spared*: it
 has many times its limit, and as long as it moves, a connection that starves will have its turn.
+Only a further slowing can then fail it in time.
 """
 
 from __future__ import annotations
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.laggard import Laggard
+from timeweave.protocol.agree.relapse import Relapse
 from timeweave.protocol.agree.round import Round, Stage
 from timeweave.protocol.agree.sequel import Sequel
 from timeweave.protocol.agree.trickle import WELL_RATIO, Trickle, is_slow, step_limit_s
@@ -45,8 +47,9 @@ class Pace:
         self._jammed_s = -inf  # the latest look that found a long queue
         self._busy_s = -inf  # the latest at which it moved well, and a queue explained silences
         self._trickle: Trickle | None = None  # once it moves
-        self._laggard: Laggard | None = None  # these two likewise
+        self._laggard: Laggard | None = None  # these three likewise
         self._sequel: Sequel | None = None
+        self._relapse: Relapse | None = None
         self._trouble: Trouble | None = None
 
     def rerun(self, date_s: float, until_s: float, planned_s: float, troubled: bool) -> None:
@@ -65,6 +68,7 @@ class Pace:
         if leads:
             pace.date_s, pace._kept_until_s = self.date_s, inf
             pace._was_troubled = self._is_troubled
+            pace._relapse = self._relapse and self._relapse.next_step()
             if not is_slow(now - self._trickle.began_s, self.planned_s):
                 pace.date_s = max(self.date_s, now - limits.HIDING_S)
         return pace
@@ -163,6 +167,11 @@ class Pace:
             reason = step.too_slow(max(trickling.due_s, now), planned_s, slow_links)
             trickling = replace(trickling, reason=reason)
         deafness = unless_starving(deafness) if self.is_spared else deafness
+        self._relapse = self._relapse or Relapse(trickle.began_s)
+        relapse = self._relapse.assess(step, now, hearing, planned_s, leads)
+        if relapse and self.is_spared and slow_links:  # else its hosts may only be busy
+            reason = step.too_slow(max(relapse.due_s, now), planned_s, slow_links)
+            trickling = worst([trickling, replace(relapse, reason=reason)])
         return worst([trickling, deafness, self._standstill(now, hearing[1])])
 
     def _standstill(self, now: float, is_queued: bool) -> Trouble | None:

@@ -40,6 +40,10 @@ def is_out_of_time(now: float, last_look_s: float, peer: Peer, arrived_s: float)
     return now > arrived_s + min(silence_s, limits.LONGEST_LAST_SILENCE_S)
 
 
+def _mean_rate(first: Sample, last: Sample) -> float:
+    return (first[1] - last[1]) / (last[0] - first[0]) if last[0] > first[0] else 0.0
+
+
 @dataclass
 class _Pause:
     first: Sample
@@ -52,9 +56,9 @@ class _Pause:
 
 
 class Trickle:
-    def __init__(self, began_s: float) -> None:
-        self.began_s = began_s
-        self._samples = deque([(began_s, 1.0)])  # one is TRICKLE_S old
+    def __init__(self, began_s: float, kept_s: float = limits.TRICKLE_S) -> None:
+        self.began_s, self._kept_s = began_s, kept_s
+        self._samples = deque([(began_s, 1.0)])  # one is `kept_s` old
         self._pauses: list[_Pause] = []
         self._is_queued = False
         self._limit_s = inf
@@ -64,20 +68,26 @@ class Trickle:
         self._tight_s = -inf  # when it was last found to be so
         self.is_tight = False  # it is so slow that a short pause would take it past its limit
 
-    def note(
-        self, latest: Sample, heard_s: float, is_queued: bool, planned_s: float, spared: bool
-    ) -> None:
+    def record(self, latest: Sample, heard_s: float, is_queued: bool) -> None:
         """`heard_s` is when every host last was. `is_queued` says that a queue explains that."""
-        samples, (now, left) = self._samples, latest
+        samples, now = self._samples, latest[0]
         # A verdict may be put off, and the date must hold meanwhile.
-        while len(samples) > 1 and samples[1][0] <= min(now - limits.TRICKLE_S, self.since_s):
+        while len(samples) > 1 and samples[1][0] <= min(now - self._kept_s, self.since_s):
             samples.popleft()
         self._note_pause(latest, min(heard_s, samples[-1][0]))
         self._is_queued = is_queued
+        samples.append(latest)
+
+    def note(
+        self, latest: Sample, heard_s: float, is_queued: bool, planned_s: float, spared: bool
+    ) -> None:
+        """Records it, and makes a forecast."""
+        self.record(latest, heard_s, is_queued)
+        now, left = latest
         self._planned_s = planned_s
         self._limit_s = max(MARGIN * limits.STEP_LIMIT_S, step_limit_s(planned_s))
         self._limit_s *= SPARED_RATIO if spared else 1
-        rates = [(sample[0], self._moved(sample, latest)) for sample in samples]
+        rates = [(sample[0], self._moved(sample, latest)) for sample in self._samples]
 
         def passes(for_s: float, share: float, total_s: float) -> bool:
             return for_s > 0 and left * for_s > share * (self.began_s + total_s - now)
@@ -90,7 +100,6 @@ class Trickle:
                 self._tight_s = now
             # Frames come in bursts, so one hopeful forecast does not end it.
             self.is_tight = now < self._tight_s + limits.HIDING_S
-        samples.append(latest)
 
     def has_moved(self, for_s: float, ratio: float) -> bool:
         """Whether it has lately done at least one part in `ratio` of what was planned."""
@@ -102,6 +111,22 @@ class Trickle:
         rates = ((sample[0], *self._moved(sample, self._samples[-1])) for sample in self._samples)
         slow = (at_s for at_s, for_s, moved in rates if share * for_s > moved * self._limit_s)
         return next(slow, inf)
+
+    def rate(self, for_s: float) -> float:
+        """The share that it has lately done in a second."""
+        now, left = self._samples[-1]
+        return (self._left_at(now - for_s) - left) / for_s
+
+    def knee(self) -> tuple[float, float, float]:
+        """When it was furthest ahead of its mean rate, and its rates before and after that.
+
+        Only the second leaves out a pause, so that none can pass for a fall.
+        """
+        first, last = self._samples[0], self._samples[-1]
+        mean = _mean_rate(first, last)
+        knee = min(self._samples, key=lambda sample: sample[1] + mean * sample[0])
+        for_s, share = self._moved(knee, last)
+        return knee[0], _mean_rate(first, knee), share / for_s if for_s > 0 else inf
 
     def is_behind(self, progress: float, in_s: float) -> bool:
         """Whether a host that has come so far would pass the limit at that rate."""
