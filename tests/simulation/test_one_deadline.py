@@ -22,8 +22,9 @@ from tests.simulation.test_deadlines import (
     stepping,
 )
 from tests.simulation.test_deadlines import freeze_host as freeze_whole_host
-from tests.simulation.test_promises import finish, star, start
+from tests.simulation.test_promises import GBPS, finish, star, start
 from tests.simulation.timed import FAULT_S, TimedJob, freeze_host, run_timed
+from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.protocol.agree.messages import Absence, Status
 from timeweave.protocol.agree.watch import Watch
 from timeweave.protocol.liveness.messages import Pong
@@ -298,14 +299,30 @@ def test_one_whose_second_step_would_pass_its_limit_fails_in_its_first():
     assert all("too slow" in error for error in errors) and after_s < 30
 
 
-def slowed_call_of_two_steps(share: float, factor: float) -> tuple[list[str], float]:
-    job = start(star(), "all-to-all", 90_000, steps=3)  # planned for 1.1 s
-    job.network.queue_bytes = 64 << 10
+@pytest.mark.parametrize("factor", [0.08, 0.09])
+def test_a_trunk_that_keeps_both_steps_inside_their_limits_fails_neither(factor):
+    errors, after_s = slowed_call_of_two_steps(0, factor, across_a_trunk(), 4, queue_kib=256)
+    assert not any(errors) and after_s > 55
+
+
+def across_a_trunk() -> Job:
+    """Planned for 2.4 s. The trunk is the last link, and as full as the ports."""
+    hosts = tuple(Host(f"h{n}") for n in range(4))
+    ports = (Link(host.name, "aabb"[n], GBPS, 100) for n, host in enumerate(hosts))
+    links = (*ports, Link("a", "b", GBPS * 4 / 3, 100))
+    return start(Topology(hosts, links, (Switch("a"), Switch("b"))), "all-to-all", 200_000, steps=3)
+
+
+def slowed_call_of_two_steps(
+    share: float, factor: float, job: Job | None = None, cable: int = 2, queue_kib: int = 64
+) -> tuple[list[str], float]:
+    job = job or start(star(), "all-to-all", 90_000, steps=3)  # planned for 1.1 s
+    job.network.queue_bytes = queue_kib << 10
     for client in job.clients:
         client.tamper = lambda calls: [setattr(c, "leads", c.step == 1) or c for c in calls]
     job.network.run(100, lambda: 1 in job.steps)
     slowed_s = job.network.now + 1.1 * share
-    job.network.at(slowed_s, partial(slow_down, job, 2, factor))
+    job.network.at(slowed_s, partial(slow_down, job, cable, factor))
     return finish(job), job.network.now - slowed_s
 
 

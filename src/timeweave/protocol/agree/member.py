@@ -610,6 +610,9 @@ class Member:
     def slow_links(self) -> list[str]:
         return self._exchange.slow_links()
 
+    def is_slowed_in_part(self) -> bool:
+        return self._exchange.is_slowed_in_part()
+
     def close(self) -> None:
         self._uplink.close()
 

@@ -93,9 +93,12 @@ class Pace:
         hearing: tuple[float, bool],
         deafness: Trouble | None,
         slow_links: list[str],
-        leads: bool,
+        looks_ahead: bool,
     ) -> Trouble | None:
-        """`hearing` is when every host last was heard, and whether a queue explains that."""
+        """`hearing` is when every host last was heard, and whether a queue explains that.
+
+        `looks_ahead` says that a next step will run whole at the rate of the slowest host.
+        """
         if not self._trickle:
             is_moving = step.stage is Stage.MOVING
             began_s = step.stage_s - step.unheard_s if is_moving else now
@@ -139,7 +142,7 @@ class Pace:
         if trickle.moved_s(trickle.since_s) >= timing.WARN_S:
             trickling = Trouble(trickle.since_s, limits.TRICKLE_S, "")
         self._sequel = self._sequel or Sequel(trickle.began_s)
-        ahead = self._sequel.assess(step, now, hearing, planned_s, self.date_s) if leads else None
+        ahead = self._sequel.assess(step, now, hearing, planned_s, self.date_s)
         if is_well:
             self._trouble = None
         elif not self.is_spared:
@@ -152,7 +155,7 @@ class Pace:
                     self._in_time(trickling, limits.TRIAL_S),
                     self._in_time(deafness if is_deaf else None, limits.LAST_SLOWNESS_S),
                     self._from_the_start(step, now, trickle, planned_s),
-                    ahead,
+                    ahead if looks_ahead else None,
                 ]
             )
         self._is_troubled = bool(self._trouble) or (
@@ -168,7 +171,7 @@ class Pace:
             trickling = replace(trickling, reason=reason)
         deafness = unless_starving(deafness) if self.is_spared else deafness
         self._relapse = self._relapse or Relapse(trickle.began_s)
-        relapse = self._relapse.assess(step, now, hearing, planned_s, leads)
+        relapse = self._relapse.assess(step, now, hearing, planned_s, looks_ahead)
         if relapse and self.is_spared and slow_links:  # else its hosts may only be busy
             reason = step.too_slow(max(relapse.due_s, now), planned_s, slow_links)
             trickling = worst([trickling, replace(relapse, reason=reason)])

@@ -30,7 +30,12 @@ class Relapse:
         return self
 
     def assess(
-        self, step: Round, now: float, hearing: tuple[float, bool], planned_s: float, leads: bool
+        self,
+        step: Round,
+        now: float,
+        hearing: tuple[float, bool],
+        planned_s: float,
+        looks_ahead: bool,
     ) -> Trouble | None:
         course, (left, whole) = self._course, step.most_left
         self._done_s += (self._left - left) * planned_s
@@ -48,6 +53,6 @@ class Relapse:
             return None
         limit_s = MARGIN * step_limit_s(planned_s)
         passes = left * planned_s > after * (step.stage_s + limit_s - now)
-        if passes or (leads and whole * planned_s > after * limit_s):
+        if passes or (looks_ahead and whole * planned_s > after * limit_s):
             return Trouble(since_s, limits.TRICKLE_S, "")
         return None

@@ -2,6 +2,7 @@
 
 A port that slows late in one step costs it little, but the next step runs behind that port whole,
 and may begin too late to fail in time. So the host that has most left is timed as if it began anew.
+That says nothing behind a link that carries only a part of its bytes.
 """
 
 from __future__ import annotations

@@ -108,7 +108,8 @@ class Watch:
         slowness = None
         if step.first_call_s is not None:
             hearing = now - quiet_s, is_queued
-            slowness = pace.assess(step, now, hearing, deafness, slow_links, self._own.leads)
+            looks_ahead = self._own.leads and not self._own.is_slowed_in_part()
+            slowness = pace.assess(step, now, hearing, deafness, slow_links, looks_ahead)
         # The calls that date it may have waited in the queue too.
         slowness = slowness and shift(slowness, 0, roll.telling_s * is_queued)
         return worst([slowness, jam])

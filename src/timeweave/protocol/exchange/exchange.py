@@ -87,7 +87,16 @@ class Exchange:
         self._site.steer.heed(steering)
 
     def slow_links(self) -> list[str]:
-        """For an error. Both directions of each cable, since a frame's delay may be its answer's.
+        """For an error."""
+        return [self._site.fabric.topology.link_name(link) for link in self._blamed_links()]
+
+    def is_slowed_in_part(self) -> bool:
+        """Whether a slow link may hold up only some of a host's bytes, as a trunk does."""
+        is_only_port = self._site.fabric.topology.is_only_port
+        return not all(is_only_port[link] for link in self._blamed_links())
+
+    def _blamed_links(self) -> list[int]:
+        """Both directions of each cable, since a frame's delay may be its answer's.
 
         A link too slow to carry reports is taken for dead, and for whole whenever an echo crosses
         it. So the links that were bad while the step slowed count too.
@@ -96,7 +105,7 @@ class Exchange:
         worst_first = sorted(bad, key=lambda link: (bad[link] or 1, link))
         cleared = self._site.steer.cleared_links(fabric.topology.wiring, BLAMED_S)
         links = dict.fromkeys(link ^ back for link in worst_first + cleared for back in (0, 1))
-        return [fabric.topology.link_name(link) for link in links if fabric.rate[link]]
+        return [link for link in links if fabric.rate[link]]
 
     def bad_links(self) -> Mapping[int, float]:
         """The share left of each link that is known to be slow, in the newest fabric."""
