@@ -10,8 +10,7 @@ On real agents, such an all-reduce failed 23 s after the slowing.
 
 **Failed try.** [Better probes](short-queue-fails-slow-step.md) alone put the error off to 93 s.
 
-**Cost.** The root cannot tell a port that slowed late from a cable that carries only a part of a host's bytes. So a call of two steps can fail inside its limit if such a cable has no way round,
-is at 5 to 12%, and keeps the first step open for 26 s. The 30 s win.
+**Cost.** That forecast first [failed calls behind a slow trunk](slow-trunk-fails-all-reduce.md). It is now made only if every link that is named as slow is some host's one cable.
 
 **Left.** Of 200 courses at 1 to 4%, none fails late, and 3 finish, after 50 to 62 s. [A second port that stops late in a slow first step](second-slowing-of-spared-step.md) is still reported late.
 

@@ -24,6 +24,7 @@ from tests.simulation.test_deadlines import (
 from tests.simulation.test_deadlines import freeze_host as freeze_whole_host
 from tests.simulation.test_promises import GBPS, finish, star, start
 from tests.simulation.timed import FAULT_S, TimedJob, freeze_host, run_timed
+from timeweave.model.cause import Cause
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.protocol.agree.messages import Absence, Status
 from timeweave.protocol.agree.watch import Watch
@@ -125,6 +126,20 @@ def test_a_restart_does_not_give_a_slowed_step_more_time(gap_s):
     job.restart(2, slowed_s + 1, gap_s)
     assert FAULT_S + last_failure_s(job) < slowed_s + 30
     assert job.membership.generation == 1 and "too slow" in job.clients[1].failure
+
+
+def test_a_rank_that_gives_up_early_to_mark_its_outputs_passes_on_the_lost_host():
+    job, causes = TimedJob(), []
+    job.clients[1].deadline.cleaning_s = 8
+    job.clients[1].give_up = lambda _: job.hosts[1].post(leave, job.hosts[1].node)
+    job.clients[2].failed = lambda *fields: causes.append(fields[-1])
+
+    def leave():
+        job.clients[1].group.leave(job.clients[1], "gave up", cause=Cause("slow"))
+
+    job.network.at(FAULT_S, partial(freeze_host, job, 0))
+    job.run(FAULT_S + 30)
+    assert [(cause.kind, cause.hosts) for cause in causes] == [("silent", ("h0",))]
 
 
 def test_a_rank_that_gives_up_early_to_mark_its_outputs_passes_on_the_culprit():

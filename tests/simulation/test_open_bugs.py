@@ -1,5 +1,6 @@
 """Stories that still go wrong. Each tries several courses, and ends at the first that fails."""
 
+from tests.simulation.crawling import slow_port
 from tests.simulation.healing import LongCall, crawl
 from tests.simulation.history import run_history
 from tests.simulation.job import require
@@ -76,7 +77,16 @@ def test_a_step_behind_a_slow_port_with_a_short_queue_fails_neither_late_nor_ins
     require(not errors(4, 3, 0.07), "it failed inside its limit")
 
 
-@still_open("on about one course in 60, no frame reaches some peer for 24 s")
+@still_open("a long call's date trails 16 s behind its last good progress")
+@with_any_luck
+def test_a_dip_of_one_sender_fails_no_long_call_before_22_s():
+    job = LongCall(12, queue_kib=32)
+    job.at(9, slow_port, 2, (0,), 0.015)
+    job.at(9 + 21, slow_port, 2, (0,), 1)
+    require(all(at_s > 9 + 22 for at_s, _ in job.errors()), "it failed while the dip lasted")
+
+
+@still_open("on a few courses, no frame reaches some peer for 24 s")
 def test_damage_to_a_tenth_of_all_writes_beside_a_dead_relay_costs_only_time(monkeypatch):
     """To be short, it begins with a course that is known to fail."""
     for extra_bytes in range(34, 240):

@@ -68,7 +68,6 @@ class Pace:
         if leads:
             pace.date_s, pace._kept_until_s = self.date_s, inf
             pace._was_troubled = self._is_troubled
-            pace._relapse = self._relapse and self._relapse.next_step()
             if not is_slow(now - self._trickle.began_s, self.planned_s):
                 pace.date_s = max(self.date_s, now - limits.HIDING_S)
         return pace
