@@ -1,10 +1,12 @@
 # A spare lacked a trainer's attribute that began on its class
 
+**Open.** The change that this describes [was undone](filling-in-place-broke-ordinary-loops.md).
+
 **Found by** a tester, which is a model, on real processes. A scheduler read `self.tokens_seen`, and the spare trained at another rate, with no error.
 
 **Cause.** Only the attributes that the object itself had as the loop began were followed.
 
-**Fix.** A class's numbers, strings and None count as if `__init__` had set them.
+**The try.** A class's numbers, strings and None count as if `__init__` had set them.
 
 **Limits.** An attribute that has no value at all before the loop, and that the hook only reads, is still missed.
 

@@ -8,8 +8,8 @@
 
 **Not built.** Comparing them after each step. The loop's own use of a data set or a logger would be refused.
 
-**Limits.** A change that C code makes, or that lies deeper than a package's object's attributes and their dicts, is not seen: loggers keep their own counts there. A data set is searched to 512 places.
+**Limits.** A change that C code makes, or that lies deeper than the object's attributes and their dicts, is not seen.
 
 **Test.** `test_a_hook_may_not_depend_on_its_change_to_what_is_not_put_back` in `tests/torch_backend/test_repeats.py`.
 
-`test_a_hooks_change_deep_inside_a_data_set_is_put_back` passes. `test_a_hooks_change_deep_inside_a_packages_object_is_put_back` is expected to fail.
+`test_a_hooks_change_deep_inside_a_data_set_is_put_back` shows a change that lies too deep, and is expected to fail.

@@ -4,6 +4,6 @@
 
 **Cause.** A load replaces it with a copy.
 
-**Fix.** It is [filled in place](loops-list-comes-back-as-copy.md), with its tables and parameters.
+**Open.** Filling the object again in place [was tried and undone](load-fills-programs-object-with-copies.md).
 
 **Test.** `test_a_layer_that_the_loop_made_for_a_hook_keeps_its_other_name` in `tests/torch_backend/test_reached_edges.py`.

@@ -8,6 +8,6 @@
 
 **A failed try.** Filling only new layers and hooks' own objects left the same bug in those: see `test_the_object_of_a_later_hook_keeps_what_it_shares`.
 
-**Later.** [Another fix](loops-list-comes-back-as-copy.md) fills the members in place too.
+**Cost.** That bug and [another](later-hook-reads-a-copy.md) are open again.
 
 **Test.** `test_an_object_that_the_loop_gives_to_a_module_keeps_what_it_shares` in `tests/torch_backend/test_bystanders.py`.

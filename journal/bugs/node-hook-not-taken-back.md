@@ -4,8 +4,6 @@ A model listed it as it worked on earlier fixes, and another showed it in one pr
 
 **Cause.** Such a hook is neither saved nor refused.
 
-**Fix.** It is treated as [a global hook](global-hook-not-taken-back.md) is. A spare must have it only once it has acted in two steps, since most nodes last for one pass.
+**Fix.** Open. None was tried.
 
-**Limits.** An installed package's hook is left alone.
-
-**Test.** `test_a_hook_that_the_loop_adds_to_a_graphs_node_is_taken_back`.
+**Test.** `test_a_hook_that_the_loop_adds_to_a_graphs_node_is_taken_back`, which is expected to fail.

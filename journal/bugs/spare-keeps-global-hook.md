@@ -6,6 +6,6 @@
 
 **Fix.** Saving those tables is undone. The variables of a global hook are still followed.
 
-**Later.** Such hooks are [taken back or refused](global-hook-not-taken-back.md) without saving the tables.
+**Cost.** A global hook that the loop adds is again neither taken back nor given to a spare: `test_a_global_hook_that_the_loop_adds_is_taken_back` is expected to fail.
 
 **Test.** `test_a_spare_gets_no_global_hook_that_it_could_not_remove` in `tests/torch_backend/test_bystanders.py`.

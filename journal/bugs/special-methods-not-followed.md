@@ -4,6 +4,6 @@
 
 **Cause.** The search follows methods by their names. It skips special methods such as `__getitem__`, `__init__` and `__enter__`, a named object's methods, and a class's attribute that the loop first sets.
 
-**Open.** No fix was tried.
+**A failed try.** The search also followed `__getitem__`, `__enter__`, `__exit__` and `__init__`. In one process, that broke a loop which is right today: a timer's `__exit__` printed the global `epoch`, so a spare was given that without the data which it guards. Nothing was tried for named objects' methods.
 
 **Test.** `test_a_global_that_a_special_method_changes_is_put_back` in `tests/torch_backend/test_ordinary_loops.py`, which is expected to fail.

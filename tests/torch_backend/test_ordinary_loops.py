@@ -3,6 +3,7 @@
 import threading
 from contextlib import suppress
 
+import numpy as np
 import pytest
 
 from tests.torch_backend import test_repeats
@@ -30,6 +31,7 @@ class Learner:
         self.phase, self.samples = 1, [1]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the object itself lacked it")
 def test_a_spare_gets_a_trainers_attribute_that_began_on_its_class():
     saver = saver_of((learner := Learner()).model)
     learner.tokens += 10
@@ -72,6 +74,7 @@ class Noisy(nn.Module):
         return self.noise.level
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the module gets a copy")
 def test_an_older_object_that_a_module_reads_keeps_its_other_name():
     def run(images):
         noise = Noise()
@@ -127,3 +130,30 @@ def test_the_loop_may_add_and_train_a_layer_that_was_built_before_it(steps):
             model(torch.ones(1)).sum().backward()
         optimizer.step()
     assert model[1] is block
+
+
+def test_a_load_undoes_nothing_that_the_loop_does_once_an_epoch(steps):
+    model, noise, task, rows, epoch = Noisy(), Noise(), Logging(), np.zeros(2), 0
+    for step in steps({1: 1}, model=model):
+        if not step.number:
+            model.info = info = {"scale": 0}
+            model.register_forward_hook(task.log)
+        if step.number and not epoch:
+            epoch = noise.level = task.level = info["scale"] = rows[:] = 1
+        with step:
+            model.noise, model.last = noise, torch.from_numpy(rows[:1])
+    assert (model(), task.level, info["scale"], rows.tolist()) == (1, 1, 1, [1, 1])
+
+
+class Logging(Noise):
+    def log(self, *_):
+        pass
+
+
+def test_the_loop_may_resize_an_array_and_swap_tensors(steps):
+    log, one, other = np.zeros(0), torch.zeros(1), torch.ones(1)
+    for step in steps({}, model=nn.Identity()):
+        with step:
+            log.resize(step.number + 1, refcheck=False)
+            torch.utils.swap_tensors(one, other)
+    assert (len(log), one, other) == (3, 1, 0)

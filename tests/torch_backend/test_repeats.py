@@ -239,6 +239,7 @@ def test_hooks_on_nodes_and_on_all_modules_are_followed(steps):
     assert [it.calls for it in tallies] == [3, 3] and model.weight.grad == -3
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a spare would lack its handle")
 def test_a_global_hook_that_the_loop_adds_is_taken_back(steps):
     model = nn.Identity()
     with ExitStack() as handles:

@@ -164,23 +164,16 @@ class Flags:
 
     def lacking_here(self) -> tuple[bool, bool]:
         """Whether a lacking flag guards the running code, and whether an absent one does."""
-        paths = self._tested_here()
-        lacking, absent = (
-            paths & set(map(_variable_of, it)) for it in (self._lacking, self._absent)
-        )
-        return bool(lacking), bool(absent)
-
-    def guard_here(self) -> bool:
-        """Whether any guards the running code."""
-        return not self._tested_here().isdisjoint(it[0] for it in self._given + self._collections)
-
-    def _tested_here(self) -> set[str]:
         places = [(frame.f_code, frame.f_lasti) for frame, _ in walk_stack(sys._getframe())]
-        return {
+        paths = {
             path
             for path, code, span in self._guards
             if any(running is code and offset in span for running, offset in places)
         }
+        lacking, absent = (
+            paths & set(map(_variable_of, it)) for it in (self._lacking, self._absent)
+        )
+        return bool(lacking), bool(absent)
 
     def beside(self, callback: Callable[[Any], object], error: Exception) -> None:
         """Runs the program's handler of a failure. What that sets is no flag."""

@@ -20,9 +20,7 @@ import pickle
 import threading
 from collections import defaultdict, deque
 from collections.abc import Hashable, Iterable, Iterator, Mapping
-from contextvars import ContextVar
-from functools import partial
-from operator import is_, itemgetter
+from operator import is_
 from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary, ref
@@ -52,15 +50,13 @@ from timeweave.client.torch.fields import (
     access_to,
     holds_job,
     is_programs,
-    write_context,
     write_nothing,
     write_tensor,
 )
-from timeweave.client.torch.handles import Handles, Hook, global_tables, hooks_among
-from timeweave.client.torch.identities import Identities, Note, unpickle_into
+from timeweave.client.torch.handles import Handles, Hook
 from timeweave.client.torch.leftovers import Finished, Graphs, Iterators, drop, is_passing
 from timeweave.client.torch.originals import Originals
-from timeweave.client.torch.pickling import CANNOT_PICKLE, reduce_mesh
+from timeweave.client.torch.pickling import CANNOT_PICKLE, reduce_mesh, unpickle
 from timeweave.client.torch.snapshot import Snapshot
 from timeweave.client.torch.variables import Variable
 from timeweave.errors import InputError
@@ -80,9 +76,6 @@ class Record(NamedTuple):
     path: str | None  # if it is given
     place: layout.Place | None  # if it is plain
     value: Tensor | Shown | None  # None for a frozen or lazy one that is as it was given
-
-
-Saved = tuple[bytes, list[Record], Note]
 
 
 class Change(NamedTuple):
@@ -116,10 +109,8 @@ class Contents:
         self.trainers: set[int] = set()  # by id
         self.reached: set[int] = set()  # likewise
         self._held_locals: set[int] = set()  # those of them that save all that can be pickled
-        self.read: set[str] = set()  # the names of the attributes that the code found reads
         self.helpers: set[int] = set()  # the trainers that it holds other than through a hook
         self.companions, self._ties, self.originals = Companions(), Ties(), Originals()
-        self.identities = Identities(self.paths)
         self._whole: dict[str, Snapshot | None] = {}
         self.built = WeakValueDictionary[int, Any]()  # by id, the modules from before the loop
         self._objects: dict[str, Any] = {}
@@ -131,7 +122,7 @@ class Contents:
         self.addresses: dict[int, str] = {}  # the paths of the given tensors, by `data_ptr()`
         # Nobody calls the `state_dict` of an optimizer's or a scheduler's helper.
         owners = tuple(f"{path}." for path, it in roots.items() if isinstance(it, TRAINED))
-        for path, it in *roots.items(), *given_cells(), *global_tables():
+        for path, it in *roots.items(), *given_cells():
             if not (isinstance(it, (*TRAINED, *GENERATORS, Tensor)) or path.startswith(owners)):
                 self.paths[id(it)], self._objects[path] = path, it
         self.add(roots.items())
@@ -164,13 +155,11 @@ class Contents:
                 self.trainers.add(id(it))
                 self.helpers |= set() if is_hooks else {id(it)}
                 continue
-            if isinstance(it, ContextVar):
-                access = access._replace(write=partial(_write_or_refuse, path))
             if id(it) not in self._fsdps and access.write is not write_nothing:
                 self._given[path] = _Given(it, access, held)
             if isinstance(it, Tensor):
                 self._add_tensor(path, it)
-            if isinstance(it, threading.local | ContextVar):  # these often hold files and the like
+            if isinstance(it, threading.local):  # where a program keeps its files and connections
                 self.reached.add(id(it))
                 self._held_locals.add(id(it))
             self._fsdps |= training.tables_of_fsdp(it)
@@ -201,12 +190,7 @@ class Contents:
     def snapshot(self, it: Any) -> Snapshot:
         return Snapshot(it, self.paths, self.storages.paths)
 
-    def get(self, shown: Mapping[Hashable, Shown]) -> Saved:
-        saved = self._get(shown)
-        self.identities.release()
-        return saved
-
-    def _get(self, shown: Mapping[Hashable, Shown]) -> Saved:
+    def get(self, shown: Mapping[Hashable, Shown]) -> tuple[bytes, list[Record]]:
         self.iterators.check()
         tensors = [(path, it) for path, (it, *_) in self._given.items() if isinstance(it, Tensor)]
         plain = [(path, it) for path, it in tensors if layout.is_plain(it) and layout.has_bits(it)]
@@ -253,27 +237,19 @@ class Contents:
             if not tensor.is_leaf:
                 self.graphs.guard(tensor, path)
         records = [record(None, tensor) for tensor in pickler.tensors]
-        records += [record(*each) for each in tensors if not layout.is_hollow(each[1])]
-        memo = sorted(pickler.memo.copy().values(), key=itemgetter(0))
-        used = [hook for _, new in hooks_among(added) for hook in new.values()]
-        for it, new in added:
-            if isinstance(it, nn.Module) and id(it) not in self.reached and new is not it:
-                used += [value for name, value in new.items() if name in self.read]
-        return text, records, self.identities.note(memo, pickler.tensors, used)
+        return text, records + [record(*each) for each in tensors if not layout.is_hollow(each[1])]
 
     @torch.no_grad()
-    def set(self, saved: Saved, shown: Mapping[str, list[Tensor]]) -> list[tuple[Any, Any]]:
+    def set(
+        self, saved: tuple[bytes, list[Record]], shown: Mapping[str, list[Tensor]]
+    ) -> list[tuple[Any, Any]]:
         """Returns each value that it has taken out of a field, with the one that it put there."""
-        (text, records, note), loader = saved, self.storages.loader()
-        found = self.identities.find(note)
+        (text, records), loader = saved, self.storages.loader()
         records = [it for it in records if it.value is not None or it.path in self._objects]
         present = self.handles.present()
 
-        def put(old: Any, path: str | None, place: layout.Place | None, value: Any) -> Tensor:
-            if path:
-                old = self.find(path)
-            elif old is not None and not layout.lies_at(old, place):
-                old = None
+        def put(path: str | None, place: layout.Place | None, value: Any) -> Tensor:
+            old: Any = self.find(path) if path else None
             if isinstance(value, Shown):
                 value = shown[value.entry][value.number]
             elif path in self._lazy and value is None:
@@ -287,18 +263,14 @@ class Contents:
                 return loader.put(layout.local(value), place, old)
             return value.clone() if old is None else layout.local(old).copy_(layout.local(value))
 
-        # The given ones come first and the new ones last, as the first of a storage decides on it.
-        order = sorted(
-            range(len(records)), key=lambda n: (records[n].path is not None, (True, n) in found, n)
-        )
-        tensors = {n: put(found.get((True, n)), *records[n]) for n in reversed(order)}
+        tensors = [put(*record) for record in reversed(records)][::-1]  # the given ones first
 
         def resolve(key: int | str | tuple[str, bool]) -> Any:
             if isinstance(key, tuple):
                 return id(self.find(key[0])) if key[1] else self.find(key[0]).data_ptr()
             return tensors[key] if isinstance(key, int) else self.find(key)
 
-        (changes, hooks), swaps = unpickle_into(text, resolve, found), []
+        (changes, hooks), swaps = unpickle(text, resolve), []
         for snapshot in (it for path, it in self._whole.items() if it and path not in changes):
             snapshot.put_back()
         for path, change in changes.items():
@@ -422,12 +394,6 @@ def is_trainer(it: Any, fields: Fields) -> bool:
     return holds_job(fields) or all(any(isinstance(each, kind) for each in held) for kind in kinds)
 
 
-def _write_or_refuse(path: str, it: ContextVar[Any], fields: Fields) -> None:
-    if not fields:
-        raise InputError(f"{path} is a ContextVar, which cannot be unset again: give it a default")
-    write_context(it, fields)
-
-
 def _have_equal_bits(kept: Tensor, tensor: Tensor) -> bool:
     is_alike = (kept.shape, kept.dtype) == ((own := layout.local(tensor)).shape, own.dtype)
     return is_alike and np.array_equal(layout.bytes_of(kept), layout.bytes_of(own))
@@ -533,7 +499,7 @@ class _DataPickler(_Pickler):
 
 
 def _of_class(tensor: Tensor, kind: type | None) -> Tensor:
-    return tensor if kind in (None, Tensor, type(tensor)) else Tensor._make_subclass(kind, tensor)
+    return tensor if kind in (None, Tensor) else Tensor._make_subclass(kind, tensor)
 
 
 def _group(name: str) -> dist.ProcessGroup:

@@ -135,7 +135,6 @@ class Job:
                 pipelines.begin_step(step.is_restored)
                 saver.strangers.begin_step(step.is_restored)
                 saver.repeats.begin_step(step.number, step.is_restored)
-                saver.outsiders.begin_step(step.number)
                 for used in saver.uses if step.is_restored else ():
                     used.remind()
                 family.is_applying = True  # which refuses calls until the step is entered
@@ -150,8 +149,6 @@ class Job:
                         "on after an exception has left that block"
                     )
                 saver.repeats.end_step(step.committed)
-                if step.committed:
-                    saver.outsiders.check()
         self._renew()
 
     def close(self) -> None:
@@ -198,7 +195,6 @@ class Job:
             with self._calling():
                 yield outcome
                 saver.repeats.check_try()
-                saver.outsiders.check()
                 if not saver.state.step:
                     training.compare_weights(saver.trained)
         except CollectiveError as error:
@@ -207,9 +203,7 @@ class Job:
             outcome.append(False)
         else:
             outcome.append(loop.commit())
-        if outcome[0]:
-            saver.outsiders.note_commit()
-        else:
+        if not outcome[0]:
             saver.forget_pass()
             saver.repeats.note_failure()
 

@@ -11,7 +11,7 @@ from __future__ import annotations
 import dis
 import sys
 from collections import Counter, OrderedDict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager, suppress
 from functools import partial
 from types import FunctionType, MethodType
@@ -41,8 +41,7 @@ class Handles:
     def __init__(self) -> None:
         self.lacking_flags: Callable[[], tuple[bool, bool]] = lambda: (False, False)  # see `Flags`
         self.added = Counter[object]()  # by name, until its reader clears it
-        self.on_hook: Callable[[Any, bool], object] = lambda *_: None  # see `Latecomers.note`
-        self.on_handle: Callable[[Any, Any], object] = lambda *_: None  # see `Outsiders.adding`
+        self.on_hook: Callable[[Any], object] = id  # which is given each that is added
         self._first: dict[Any, int] = {}  # the first key of each kind of hook in each table
         self._loaded: dict[int, Hook] = {}  # by key
         self._brought: set[int] = set()  # the keys of those that this process did not have
@@ -56,15 +55,16 @@ class Handles:
     def among(self, added: Iterable[tuple[Any, Any]]) -> list[Hook]:
         """`added` pairs what may be a table of hooks with its new entries."""
         hooks, digests = [], {}
-        for table, new in hooks_among(added):
-            kinds = {key: kind_of(it) for key, it in new.items()}
-            counts = Counter(kinds.values())
-            for key, kind in kinds.items():
-                is_renewed = self._first.setdefault((id(table), kind), key) != key
-                is_renewed |= key in self._renewed
-                digests[key] = self._digests.get(key)
-                if counts[kind] == 1:
-                    hooks.append(Hook(table, key, new[key], is_renewed, digests[key]))
+        for table, new in added:
+            if type(table) is OrderedDict:
+                kinds = {k: _kind(it) for k, it in new.items() if type(k) is int and callable(it)}
+                counts = Counter(kinds.values())
+                for key, kind in kinds.items():
+                    is_renewed = self._first.setdefault((id(table), kind), key) != key
+                    is_renewed |= key in self._renewed
+                    digests[key] = self._digests.get(key)
+                    if counts[kind] == 1:
+                        hooks.append(Hook(table, key, new[key], is_renewed, digests[key]))
         self._digests = digests
         self._tables = {hook.key: hook.table for hook in hooks}
         return hooks
@@ -84,17 +84,16 @@ class Handles:
         """PyTorch makes the handle, and then stores its argument `hook` under the handle's id."""
         table, caller = handle.hooks_dict_ref(), sys._getframe(2).f_locals
         new, is_lasting = caller.get("hook"), getattr(caller.get("self"), "is_leaf", True)
-        self.on_hook(new, is_lasting and "self" in caller)
-        self.on_handle(handle, sys._getframe(2))
+        self.on_hook(new)
         self.added[name_of(new)] += is_lasting
         self._digests[handle.id] = digest = _digest(new) if is_lasting else None
         for key in [key for key, it in self._loaded.items() if it.table is table]:
             old = self._loaded[key].function
-            if kind_of(old) != kind_of(new):
+            if _kind(old) != _kind(new):
                 continue
             is_same = _held(old, int, float) == _held(new, int, float)
             is_lacking, is_absent = self.lacking_flags()
-            if not (is_lacking or is_absent or _holds_the_same(old, new)):
+            if not (is_lacking or is_absent):
                 is_same &= self._loaded[key].digest in (None, digest)
             is_second = not (is_same or key in self._renewed or _may_change(new))
             is_added = key in table and is_second and not is_lacking
@@ -115,20 +114,6 @@ class Handles:
             del self._loaded[key]
 
 
-def hooks_among(added: Iterable[tuple[Any, Any]]) -> Iterator[tuple[Any, dict[int, Any]]]:
-    for table, new in added:
-        if type(table) is OrderedDict:
-            yield table, {key: it for key, it in new.items() if type(key) is int and callable(it)}
-
-
-def global_tables() -> Iterator[tuple[str, Any]]:
-    """No image has their hooks, but a handle that it has must lead to the real table."""
-    for home in "torch.nn.modules.module", "torch.optim.optimizer":
-        for name, it in vars(sys.modules[home]).items():
-            if name.startswith("_global_") and isinstance(it, dict):
-                yield f"{home}.{name}", it
-
-
 def name_of(hook: Any) -> str:
     code = _parts(hook)[0]
     if isinstance(code, type):
@@ -136,7 +121,7 @@ def name_of(hook: Any) -> str:
     return f"{code.co_qualname} of line {code.co_firstlineno}"
 
 
-def kind_of(hook: Any) -> tuple[Any, ...]:
+def _kind(hook: Any) -> tuple[Any, ...]:
     """Its code, and the names that it holds, such as that of the weight which it prunes."""
     return _parts(hook)[0], *_held(hook, str)
 
@@ -153,14 +138,6 @@ def _digest(hook: Any) -> int:
             elif type(it) in ATOMS or type(it) in (slice, range):
                 digest.update(ascii([it]).encode())
     return digest.intdigest()
-
-
-def _holds_the_same(old: Any, new: Any) -> bool:
-    """The very same tensors and lists, whatever has been written to those since."""
-    olds, news = _parts(old)[1:], _parts(new)[1:]
-    return len(olds) == len(news) and all(
-        a is b or (type(a) is type(b) in ATOMS and a == b) for a, b in zip(olds, news, strict=True)
-    )
 
 
 def _may_change(hook: Any) -> bool:

@@ -21,7 +21,6 @@ from timeweave.client.torch.contents import Contents
 from timeweave.client.torch.fields import are_programs, is_programs
 from timeweave.client.torch.handles import name_of
 from timeweave.client.torch.reach import Reach
-from timeweave.client.torch.snapshot import Snapshot
 from timeweave.client.torch.variables import Variable
 
 
@@ -38,11 +37,9 @@ class Latecomers:
     def __init__(self, reach: Reach, contents: Contents) -> None:
         self._roots: list[Root] = []
         self._reach, self._contents, self._originals = reach, contents, contents.originals
-        self._before: dict[str, Snapshot] = {}  # of the hooks' objects from before the loop
         self._met: set[CodeType | Root] = set()
 
-    def note(self, hook: Any, is_saved: bool) -> None:
-        """A load takes away a hook that `is_saved`, so it must undo what that did to its object."""
+    def note(self, hook: Any) -> None:
         for it in _callables(hook, set()):
             if type(it) is FunctionType:
                 if are_programs(it.__globals__) and (code := it.__code__) not in self._met:
@@ -52,25 +49,14 @@ class Latecomers:
             elif is_programs((kind := type(it)).__module__) and kind.__module__ in sys.modules:
                 instance = self._originals.name_of(it)
                 self._follow(Root(kind.__module__, kind.__qualname__, None, instance))
-                if is_saved and instance:
-                    self._keep(instance)
 
-    def get(self) -> tuple[list[Root], list[str]]:
-        return self._roots, list(self._before)
+    def get(self) -> list[Root]:
+        return self._roots
 
-    def load(self, roots: list[Root], objects: list[str]) -> None:
+    def load(self, roots: list[Root]) -> None:
         """Before the contents."""
         for root in roots:
             self._follow(root)
-        for name in self._before.keys() - objects:
-            self._before.pop(name).put_back()
-        for name in objects:
-            self._keep(name)
-
-    def _keep(self, name: str) -> None:
-        it = self._originals.first.get(name)
-        if it is not None and name not in self._before and id(it) not in self._contents.paths:
-            self._before[name] = self._contents.snapshot(it)
 
     def _follow(self, root: Root) -> None:
         if root in self._met:
@@ -95,17 +81,15 @@ def hooks_elsewhere() -> Iterator[tuple[str, Any]]:
         if type(table) is OrderedDict and len(table) <= RemovableHandle.next_id
         for key, hook in list(table.items())
         if type(key) is int and callable(hook)
-        if is_programs_hook(hook)
+        if any(
+            is_programs(str(getattr(it, "__module__", None) or "builtins"))
+            for it in _callables(hook, set())
+        )
     }
     counts = Counter[str]()
     for key in sorted(hooks):
         counts[name := name_of(hooks[key])] += 1
         yield f"the hook {name} {counts[name]}", hooks[key]
-
-
-def is_programs_hook(hook: Any) -> bool:
-    homes = (getattr(it, "__module__", None) or "builtins" for it in _callables(hook, set()))
-    return any(is_programs(str(home)) for home in homes)
 
 
 def _callables(it: Any, seen: set[int]) -> Iterator[Any]:

@@ -65,11 +65,6 @@ def _geometry(tensor: Tensor) -> Geometry:
 Place = tuple[str | int, Geometry]
 
 
-def lies_at(tensor: Tensor, place: Place | None) -> bool:
-    """Whatever its storage is."""
-    return place is not None and _geometry(tensor) == place[1]
-
-
 class Storages:
     def __init__(self) -> None:
         self._given: dict[str | int, UntypedStorage] = {}

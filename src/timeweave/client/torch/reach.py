@@ -113,7 +113,7 @@ class Reach:
             for path, owner in self._owners.items():
                 is_trained = isinstance(owner, type) and issubclass(owner, (*TRAINED, Function))
                 names = self._names | CALLED_BY_PYTORCH if is_trained else self._names
-                for name in sorted(names & _attributes(owner).keys() | self._assigned):
+                for name in sorted(names & vars(owner).keys() | self._assigned):
                     if name == "__call__" or not name.startswith("__"):
                         self._variable(path, owner, name)
         for path, owner in self._owners.items():
@@ -125,7 +125,7 @@ class Reach:
 
     def _companions(self, path: str, owner: Any) -> None:
         """The attributes that are assigned just when a number that counts is. Not their insides."""
-        held, companions = _attributes(owner), self._contents.companions
+        held, companions = vars(owner), self._contents.companions
         notes = [name for name in self._names & held.keys() if type(held[name]) in ATOMS]
         for name in sorted(held.keys() - self._names):
             is_paired = any(companions.goes_just_with(note, name) for note in notes)
@@ -186,8 +186,6 @@ class Reach:
                 self._names.add(step.argval)
                 if step.opname == "STORE_ATTR":
                     self._assigned.add(step.argval)
-                elif step.opname.startswith("LOAD"):
-                    self._contents.read.add(step.argval)
             elif step.opname.endswith(("_GLOBAL", "LOAD_NAME")) and are_programs(names):
                 self._variable(names["__name__"], names, step.argval)
 
@@ -254,10 +252,3 @@ class Reach:
         for key, value in access.read(it).items() if access.label else ():
             if has_position(value):
                 self._iterators.append((path + access.label.format(key), key, value))
-
-
-def _attributes(owner: Any) -> dict[str, Any]:
-    """With those of an object that still have its class's value."""
-    kinds = () if isinstance(owner, type | ModuleType) else type(owner).__mro__[::-1]
-    defaults = (vars(kind).items() for kind in kinds if is_programs(kind.__module__))
-    return {k: it for some in defaults for k, it in some if type(it) in ATOMS} | dict(vars(owner))

@@ -33,7 +33,6 @@ from timeweave.client.torch.fields import GENERATORS, TRAINED
 from timeweave.client.torch.latecomers import Latecomers, hooks_elsewhere
 from timeweave.client.torch.layout import elements_id, local, storage_id
 from timeweave.client.torch.links import relink
-from timeweave.client.torch.outsiders import Outsiders
 from timeweave.client.torch.pickling import CANNOT_PICKLE, Split, from_image, split, to_pieces
 from timeweave.client.torch.reach import Reach
 from timeweave.client.torch.repeats import Repeats
@@ -95,8 +94,7 @@ class Saver:
         self._loaders = {path: it for path, it in roots.items() if isinstance(it, DataLoader)}
         self._contents.add((f"{at}.generator", it.generator) for at, it in self._loaders.items())
         self._contents.built.update({id(it): it for it in alive if isinstance(it, nn.Module)})
-        tensors = [it for it in all_instances(Tensor) if type(it) is Tensor]
-        self._contents.graphs.exempt(tensors)
+        self._contents.graphs.exempt(it for it in all_instances(Tensor) if type(it) is Tensor)
         adopt_kin(self._contents, alive, self._storages)
         self.trained = self._contents.trained
         self.strangers = Strangers(alive, self._is_saved)
@@ -109,12 +107,8 @@ class Saver:
         self._contents.handles.lacking_flags = flags.lacking_here
         self._unkept, self._late = reach.unkept, Latecomers(reach, self._contents)
         self._contents.handles.on_hook = self._late.note
-        self.outsiders = outsiders = Outsiders(flags.guard_here)
-        self._contents.handles.on_handle = outsiders.adding
-        self._contents.identities.name_all(self._contents.originals.first, tensors)
         self._bulk.check()
         self.own = [*GLOBALS.values(), Entry(flags.get, flags.load)]
-        self.own.append(Entry(outsiders.get, outsiders.load))
         self.own += (Entry(each.get, each.set) for each in self.uses)
         own = ways.pop(one_each, [])
         self.state, self.is_used = State(), False  # until then it is as it was given
@@ -134,7 +128,6 @@ class Saver:
             self.strangers.watching(),
             self._unkept.watching(),
             self.repeats.watching(),
-            self.outsiders.watching(),
             handles.watching(),
             graphs.guarded(True),
         ):
@@ -196,7 +189,7 @@ class Saver:
 
     def _set_all(self, values: Any, kind: type = object) -> None:
         splits, withheld, contents, own, late = values
-        self._late.load(*late)
+        self._late.load(late)
         self._bulk.check()
         splits = self._loaded | splits
         self._loaded.clear()

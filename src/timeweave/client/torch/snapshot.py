@@ -9,10 +9,11 @@ from threading import Thread
 from types import SimpleNamespace
 from typing import Any
 
+import numpy as np
 from torch import Tensor
 
 from timeweave.client.torch import layout
-from timeweave.client.torch.bulk import ARRAYS, COLLECTIONS, MOST_BYTES, size_of
+from timeweave.client.torch.bulk import COLLECTIONS, MOST_BYTES
 from timeweave.client.torch.fields import (
     ATTRIBUTES,
     TRAINED,
@@ -54,7 +55,7 @@ class Snapshot:
         is_own = is_programs(type(it).__module__) or type(it) is SimpleNamespace
         if is_long or (access is ATTRIBUTES and not is_own):
             return
-        if isinstance(it, ARRAYS) and size_of(it) > MOST_BYTES:
+        if isinstance(it, np.ndarray) and it.nbytes > MOST_BYTES:
             return
         held = access.read(it)
         if any(isinstance(each, Thread | Executor) for each in held.values()):

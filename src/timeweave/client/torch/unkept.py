@@ -24,16 +24,14 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor
-from torch.utils.data import Dataset
 
 from timeweave.client.torch.adders import place_of
-from timeweave.client.torch.fields import GENERATORS, attributes, is_programs
+from timeweave.client.torch.fields import GENERATORS, attributes
 from timeweave.errors import InputError
 
 TAKING = "get", "get_nowait"
 OPERATORS = "__call__", "__getitem__", "__next__"
 MOST_ITEMS = 64  # that are compared, of a collection in an attribute
-MOST_PLACES = 512  # and in all of a data set
 
 
 class Unkept:
@@ -122,22 +120,13 @@ def _is_plain(method: Any) -> bool:
 
 
 def _marks(it: Any) -> Iterator[tuple[Any, Any]]:
-    """A package's object is not searched deeply, since it keeps its own counts there."""
-    places: list[tuple[Any, Any]] = [((name,), value) for name, value in attributes(it).items()]
-    for place, value in places:  # which grow meanwhile
-        if (mark := _mark(value)) is not None:
-            yield place, mark
-        is_searched = isinstance(it, Dataset) and len(places) < MOST_PLACES
-        if is_searched or (len(place) == 1 and isinstance(value, dict)):
-            places += [((*place, key), each) for key, each in [*islice(_items(value), MOST_ITEMS)]]
-
-
-def _items(it: Any) -> Iterable[tuple[Any, Any]]:
-    if isinstance(it, dict):
-        return it.items()
-    if type(it) in (list, tuple):
-        return enumerate(it)
-    return attributes(it).items() if is_programs(str(type(it).__module__)) else ()
+    for name, value in attributes(it).items():
+        places: list[tuple[Any, Any]] = [(name, value)]
+        if isinstance(value, dict):
+            places += [((name, key), each) for key, each in list(islice(value.items(), MOST_ITEMS))]
+        for place, each in places:
+            if (mark := _mark(each)) is not None:
+                yield place, mark
 
 
 def _mark(it: Any) -> Any:

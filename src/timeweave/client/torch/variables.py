@@ -3,12 +3,9 @@
 from __future__ import annotations
 
 import ctypes
-import dis
-import inspect
 import sys
 from collections.abc import Iterable
-from itertools import pairwise
-from types import CellType, CodeType, FrameType
+from types import CellType, FrameType
 from typing import Any, NamedTuple
 from weakref import ref
 
@@ -46,24 +43,6 @@ class Variable(NamedTuple):
             home.f_locals[name] = fields["value"]
             if sys.version_info < (3, 13):
                 ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(home), 0)
-
-
-def locals_of(frame: FrameType) -> Fields:
-    """Before Python 3.13 a function's frame keeps a copy, which is also what `locals()` gives."""
-    is_copied = sys.version_info < (3, 13) and frame.f_code.co_flags & inspect.CO_OPTIMIZED
-    if is_copied and _takes_locals(frame.f_code):
-        return {}  # the program may have kept that, so it must not change
-    found = dict(frame.f_locals)
-    if is_copied:
-        frame.f_locals.clear()  # or it would keep their values alive
-    return found
-
-
-def _takes_locals(code: CodeType) -> bool:
-    return any(
-        step.opname == "LOAD_GLOBAL" and step.argval in ("locals", "vars") and "CALL" in then.opname
-        for step, then in pairwise(dis.get_instructions(code))
-    )
 
 
 class FirstValues:
