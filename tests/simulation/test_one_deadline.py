@@ -8,8 +8,9 @@ from unittest.mock import Mock
 
 import pytest
 
+from tests.open_bugs import still_open
 from tests.simulation.healing import LongCall
-from tests.simulation.job import Job
+from tests.simulation.job import Job, require
 from tests.simulation.luck import with_any_luck
 from tests.simulation.test_deadlines import FAULT_S as STEPPING_S
 from tests.simulation.test_deadlines import (
@@ -212,10 +213,10 @@ def test_so_do_shorter_ones_of_a_member_and_the_root(first, second):
     assert not errors_of_two_cuts(first, second, 10, 11)
 
 
-@pytest.mark.xfail(strict=True, reason="the member takes both cuts for one silence of the root")
+@still_open("the member takes both cuts for one silence of the root", "^the call failed")
 @pytest.mark.parametrize(("first", "second"), [(0, 2), (2, 0)])
 def test_two_short_cuts_that_overlap_cost_only_time_too(first, second):
-    assert not errors_of_two_cuts(first, second, 11, 12)
+    require(not errors_of_two_cuts(first, second, 11, 12), "the call failed")
 
 
 def test_a_host_that_is_lost_while_the_root_is_cut_off_is_named_in_time():
@@ -237,12 +238,12 @@ def test_a_root_that_pauses_later_does_not_hide_the_host_that_froze(at_s, then_s
     assert all("h3" in job.clients[i].failure for i in (1, 2, 4))
 
 
-@pytest.mark.xfail(strict=True, reason="until they end, they look like two hosts that are gone")
+@still_open("until they end, they look like two hosts that are gone", "^the call failed")
 def test_two_pauses_of_nearly_fifteen_seconds_each():
     job = TimedJob()
     job.stall(3, FAULT_S, 14.9)
     job.stall(0, FAULT_S + 14.8, 14.9)
-    assert not job.run(FAULT_S + 60)
+    require(not job.run(FAULT_S + 60), "the call failed")
 
 
 @pytest.mark.parametrize("fault", ["stall", "cut"])
@@ -359,7 +360,7 @@ def test_a_slowed_step_that_loses_a_host_fails_within_thirty_seconds_of_slowing(
     assert job.network.now < 30
 
 
-TOO_LATE = pytest.mark.xfail(strict=True, reason="that loss cannot be noticed in time")
+TOO_LATE = still_open("that loss cannot be noticed in time", "^the error came late")
 
 
 @pytest.mark.parametrize(
@@ -375,7 +376,8 @@ def test_so_does_one_that_loses_it_just_before_they_end(victim, at_s, seed):
     slow_down(job, 3, 0.075)
     job.network.at(at_s, partial(freeze_whole_host, job, victim))
     finish(job)
-    assert job.network.now < 30
+    assert job.network.now < at_s + 30
+    require(job.network.now < 30, "the error came late")
 
 
 @pytest.mark.parametrize(("factor", "queue_bytes"), [(0.0264, 64 << 10), (0.0173, 64 << 10)])
@@ -456,14 +458,14 @@ def test_that_says_nothing_of_the_host_whose_agent_was_away(restarted):
     assert last_failure_s(job) < 30
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a cut at the start")
+@still_open("it looks like a cut at the start", "^the call failed")
 def test_a_pause_of_the_restarted_host_as_a_long_restart_ends_costs_no_error():
     job = TimedJob()
     job.restart(3, FAULT_S, 20)
     job.contact_s = FAULT_S + 18
     job.network.run(100, lambda: job.membership.generation)
     job.stall(3, job.network.now, 14.5)
-    assert not job.run(FAULT_S + 80)
+    require(not job.run(FAULT_S + 80), "the call failed")
 
 
 def test_a_rolling_restart_does_not_put_off_the_arrival_timeout():

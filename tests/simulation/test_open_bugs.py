@@ -1,5 +1,6 @@
 """Stories that still go wrong. Each tries several courses, and ends at the first that fails."""
 
+from tests.open_bugs import still_open
 from tests.simulation.crawling import slow_port
 from tests.simulation.healing import LongCall, crawl
 from tests.simulation.history import run_history
@@ -7,18 +8,17 @@ from tests.simulation.job import require
 from tests.simulation.luck import with_any_luck
 from tests.simulation.network import Network
 from tests.simulation.test_contact import IgnoredPorts, unreached
-from tests.simulation.test_crawling_ports import still_open
 from tests.simulation.test_deadlines import drop_large_packets, slow_down
 from tests.simulation.test_promises import finish, star, start
 
 
-@still_open("no scout finds a way round the dead spine in time")
+@still_open("no scout finds a way round the dead spine in time", "leaves out a healthy host")
 def test_a_reform_beside_a_dead_spine_leaves_out_no_host_under_any_hash():
     for seed in range(100, 4000):
         require(not unreached(IgnoredPorts, seed), f"seed {seed} leaves out a healthy host")
 
 
-@still_open("no frame is answered between them, so they seem one silence")
+@still_open("no frame is answered between them, so they seem one silence", "^the call failed")
 @with_any_luck
 def test_two_pauses_of_12_s_that_are_under_a_second_apart_cost_only_time():
     job = LongCall(4, seed=5)
@@ -27,7 +27,9 @@ def test_two_pauses_of_12_s_that_are_under_a_second_apart_cost_only_time():
     require(not job.errors(), "the call failed")
 
 
-@still_open("the call keeps the slow port's date until its next try has moved well")
+@still_open(
+    "the call keeps the slow port's date until its next try has moved well", "^the call failed"
+)
 @with_any_luck
 def test_a_pause_costs_only_time_after_a_port_has_healed_during_a_restart():
     job = LongCall(4, seed=34)
@@ -38,7 +40,9 @@ def test_a_pause_costs_only_time_after_a_port_has_healed_during_a_restart():
     require(not job.errors(), "the call failed")
 
 
-@still_open("the news waits in that queue, and the host's own timer ends too late")
+@still_open(
+    "the news waits in that queue, and the host's own timer ends too late", "^the error came late"
+)
 @with_any_luck
 def test_a_host_behind_a_queue_of_8_s_hears_in_time_after_a_long_restart():
     job = LongCall(2, seed=21, queue_kib=160)
@@ -47,7 +51,10 @@ def test_a_host_behind_a_queue_of_8_s_hears_in_time_after_a_long_restart():
     require(job.errors()[-1][0] <= 30, "the error came late")
 
 
-@still_open("the full packets that would show the sender's fault do not fit in the time")
+@still_open(
+    "the full packets that would show the sender's fault do not fit in the time",
+    "^its peer is blamed",
+)
 @with_any_luck
 def test_a_host_that_cannot_send_large_packets_is_blamed_on_a_link_of_5_kb_a_second():
     job = start(star().slowed(200), "all-to-all", 15000)
@@ -56,7 +63,7 @@ def test_a_host_that_cannot_send_large_packets_is_blamed_on_a_link_of_5_kb_a_sec
     require(job.clients[0].blamed == ("h3",), "its peer is blamed")
 
 
-@still_open("only a third agent could show which end is at fault")
+@still_open("only a third agent could show which end is at fault", "^its peer is blamed")
 @with_any_luck
 def test_a_host_that_cannot_send_large_packets_is_blamed_with_no_third_agent():
     job = start(star(2).slowed(10), "all-to-all", 15000)
@@ -65,7 +72,7 @@ def test_a_host_that_cannot_send_large_packets_is_blamed_with_no_third_agent():
     require(job.clients[0].blamed == ("h1",), "its peer is blamed")
 
 
-@still_open("so short a queue loses most of what is sent")
+@still_open("so short a queue loses most of what is sent", "^the error came late|^it failed inside")
 @with_any_luck
 def test_a_step_behind_a_slow_port_with_a_short_queue_fails_neither_late_nor_inside_its_limit():
     def errors(planned_s, host, factor):
@@ -77,7 +84,10 @@ def test_a_step_behind_a_slow_port_with_a_short_queue_fails_neither_late_nor_ins
     require(not errors(4, 3, 0.07), "it failed inside its limit")
 
 
-@still_open("a long call's date trails 16 s behind its last good progress")
+@still_open(
+    "a long call's date trails 16 s behind its last good progress",
+    "^it failed while the dip lasted",
+)
 @with_any_luck
 def test_a_dip_of_one_sender_fails_no_long_call_before_22_s():
     job = LongCall(12, queue_kib=32)
@@ -86,7 +96,7 @@ def test_a_dip_of_one_sender_fails_no_long_call_before_22_s():
     require(all(at_s > 9 + 22 for at_s, _ in job.errors()), "it failed while the dip lasted")
 
 
-@still_open("on a few courses, no frame reaches some peer for 24 s")
+@still_open("on a few courses, no frame reaches some peer for 24 s", "^a harmless fault failed")
 def test_damage_to_a_tenth_of_all_writes_beside_a_dead_relay_costs_only_time(monkeypatch):
     """To be short, it begins with a course that is known to fail."""
     for extra_bytes in range(34, 240):

@@ -6,10 +6,11 @@ from math import inf
 
 import pytest
 
+from tests.open_bugs import still_open
 from tests.simulation import test_deadlines
 from tests.simulation.crawling import slow_port
 from tests.simulation.healing import LongCall, crawl
-from tests.simulation.job import Version
+from tests.simulation.job import Version, require
 from tests.simulation.luck import with_any_luck
 from tests.simulation.test_deadlines import cut_off, drop_large_packets, freeze_rank, slow_down
 from tests.simulation.test_promises import finish, line, start
@@ -78,7 +79,7 @@ def test_a_port_that_slows_again_fails_a_spared_step_in_time(
     job = LongCall(planned_s, queue_kib=queue_kib)
     job.at(0, slow_down, slowed, factor)
     job.at(at_s, crawl, slowed)
-    assert last_error_s(job) < at_s + 30
+    require(last_error_s(job) < at_s + 30, "the error came late")
 
 
 def fails_in_time_if_slowed_again(at_s: float) -> bool:
@@ -93,10 +94,10 @@ def test_so_does_one_that_slows_again_in_the_first_of_two_steps():
     assert fails_in_time_if_slowed_again(30)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each step is judged by itself")
+@still_open("each step is judged by itself", "^it did not fail in time")
 @with_any_luck
 def test_a_port_that_slows_again_between_two_steps_fails_the_call_in_time():
-    assert fails_in_time_if_slowed_again(50)
+    require(fails_in_time_if_slowed_again(50), "it did not fail in time")
 
 
 def test_the_slow_start_of_a_second_step_is_no_second_slowing():
@@ -150,21 +151,20 @@ def test_a_heartbeat_that_a_paused_relay_held_dates_no_fault_late():
     assert behind_paused_relays(test_deadlines.freeze_host, 10, *pauses) < 30
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody has yet noticed the freeze")
+@still_open("nobody has yet noticed the freeze", "^the error came late")
 def test_nor_does_a_relay_that_pauses_just_after_a_rank_has_frozen():
     for tenths in range(100, 110):
-        assert behind_paused_relays(freeze_rank, 9.8, (1, 1.98, 16.2), at_s=tenths / 10) < 30
+        after_s = behind_paused_relays(freeze_rank, 9.8, (1, 1.98, 16.2), at_s=tenths / 10)
+        require(after_s < 30, "the error came late")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the first step hardly needs that port"
-)
+@still_open("the first step hardly needs that port", "^the error came late")
 @with_any_luck
 def test_a_port_that_all_but_stops_late_in_a_slow_first_step_fails_the_call_in_time():
     job = LongCall(4, 12, steps=2)
     job.at(0, slow_down, 1, 0.082)
     job.at(49, slow_down, 3)
-    assert all(after_s < 49 + 30 for after_s, _ in job.errors(4000))
+    require(all(after_s < 49 + 30 for after_s, _ in job.errors(4000)), "the error came late")
 
 
 @pytest.mark.parametrize("silent", [0, 2])
