@@ -35,7 +35,8 @@ dist.all_to_all_single(torch.zeros(2), y, sends, gets)
 
 
 def run_program(bed, folder, program):
-    ending = "dist.barrier()\ndist.destroy_process_group()"
+    # On busy cores, unloading PyTorch alone can outlast the alarm.
+    ending = "dist.barrier()\ndist.destroy_process_group()\nsignal.alarm(0)"
     run(bed, folder, [sys.executable, "-c", program + ending], hosts=["b", "c"])
 
 
