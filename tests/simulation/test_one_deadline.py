@@ -321,6 +321,15 @@ def test_a_trunk_that_keeps_both_steps_inside_their_limits_fails_neither(factor)
     assert not any(errors) and after_s > 55
 
 
+@still_open("a connection starves behind so short a queue", "^it failed inside its limit")
+@with_any_luck
+def test_nor_does_one_with_a_short_queue():
+    for factor in 0.08, 0.09:
+        errors, after_s = slowed_call_of_two_steps(0, factor, across_a_trunk(), 4)
+        assert not any(errors) or after_s < 30
+        require(not any(errors), f"it failed inside its limit: {errors}")
+
+
 def across_a_trunk() -> Job:
     """Planned for 2.4 s. The trunk is the last link, and as full as the ports."""
     hosts = tuple(Host(f"h{n}") for n in range(4))

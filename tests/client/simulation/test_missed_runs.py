@@ -8,6 +8,8 @@ import pytest
 from tests.client.simulation.planting import nothing
 from tests.client.simulation.programs import staged
 from tests.client.simulation.test_between_runs import OUTDATED, Job
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from timeweave import State, StateError
 from timeweave.client.joining import Joiner
 from timeweave.model.custody import Stop
@@ -333,16 +335,17 @@ def spare_stays_through_a_pause(agent_s):
         for each, for_s in (stage.cluster.agents["h0"], agent_s), (job.scripts[0], 13):
             each.freeze()
             stage.cluster.world.after(for_s, each.thaw)
-        return stage.kernel.run(30, lambda: job.step == 5) and not job.scripts[1].ended
+        assert stage.kernel.run(30, lambda: job.step == 5)
+        return not job.scripts[1].ended
 
 
 def test_a_spare_stays_as_the_only_member_wakes_from_a_pause_between_runs():
     assert spare_stays_through_a_pause(agent_s=12)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its agent lists no frozen process")
+@still_open("its agent lists no frozen process", "^the spare has left")
 def test_a_spare_stays_while_only_the_members_process_is_paused_between_runs():
-    assert spare_stays_through_a_pause(agent_s=0)
+    require(spare_stays_through_a_pause(agent_s=0), "the spare has left")
 
 
 class EndOfEpoch(Exception):
