@@ -5,8 +5,6 @@ from __future__ import annotations
 from itertools import takewhile
 from weakref import WeakKeyDictionary, WeakSet
 
-import numpy as np
-
 from timeweave.client.state import Fingerprint, State
 from timeweave.model.custody import NOT_HELD
 
@@ -16,11 +14,6 @@ class Bystanders:
         self._seen: WeakKeyDictionary[State, Fingerprint] = WeakKeyDictionary()
         self._changed: WeakSet[State] = WeakSet()  # sharded, and by any process
         self.are_on_one_host = False
-        # The rest is for `waiting`.
-        self._last_runs: WeakKeyDictionary[State, int] = WeakKeyDictionary()
-        self.most_waiting = 0  # on any process of this generation
-        self.agreed: dict[int, int] = {}  # digests, by their state's last run
-        self.lent: WeakSet[State] = WeakSet()  # passed over, and since given the members' values
 
     @property
     def are_changed(self) -> bool:
@@ -59,29 +52,3 @@ class Bystanders:
                     self._changed.add(state)
         self._seen[running] = []
         self._changed.discard(running)
-        self.agreed.clear()
-        self.lent.discard(running)
-
-    def note_run(self, state: State, run: int) -> None:
-        """It takes part in that run, or passes over it."""
-        self._last_runs[state] = run
-
-    def waiting(self, running: State) -> dict[int, State]:
-        """The other replicated states, by their last run."""
-        runs = list(self._last_runs.items())
-        return {run: it for it, run in runs if it is not running and not it.sections}
-
-    def as_called(self, state: State) -> Fingerprint | None:
-        """Its arrays as the program called this run, unless they are not the job's."""
-        is_held = state in self.lent or (state.number != NOT_HELD and not state.is_torn)
-        return self._seen.get(state) if is_held else None
-
-    def needed_arrays(self, running: State) -> list[np.ndarray]:
-        states = (it for it in list(self._seen) if it.sections or self.as_called(it))
-        return [part.array for state in (running, *states) for part in state.parts]
-
-    def note_filling(self, running: State) -> None:
-        """What `waiting` has written is no change by the program."""
-        for state in self.waiting(running).values():
-            if not self.as_called(state):
-                self._seen[state] = state.fingerprint()

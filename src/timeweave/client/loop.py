@@ -50,7 +50,6 @@ from timeweave.client.recovery import (
 from timeweave.client.reformed import Reformed
 from timeweave.client.shards import Shards
 from timeweave.client.state import State
-from timeweave.client.waiting import hand_on
 from timeweave.errors import (
     CollectiveError,
     InputError,
@@ -457,7 +456,6 @@ class Loop:
                 raise StateError(
                     f"the state is at step {state.step}, but this rank stops at {self._steps}"
                 )
-            hand_on(group, state, keeper.bystanders)
             self._lookout = Lookout(group)
         keeper.start_copies()
         if state.step < self._steps and not self._lookout.somebody_waits:

@@ -278,9 +278,8 @@ class Keeper(ABC):
         group, (what, kind) = self.group, self.kind()
         own = [self.is_proven, self._is_founder, has_restore, steps, digest_of(kind.encode())]
         own += self.is_behind, self.bystanders.are_changed
-        table = gather(group, np.array([*own, len(self.bystanders.waiting(self.state))], np.int64))
-        are_proven, are_founders, restores, lasts, kinds, are_behind, have_changed = table.T[:-1]
-        self.bystanders.most_waiting = int(table[:, -1].max())
+        table = gather(group, np.array(own, np.int64))
+        are_proven, are_founders, restores, lasts, kinds, are_behind, have_changed = table.T
         if have_changed.any():
             self.bystanders.note_change()
         proven = np.flatnonzero(are_proven).tolist() or list(range(group.size))

@@ -150,7 +150,7 @@ def run(
         """Rules 3, 5 and 6."""
         stop = course.stops.get(course.run)
         state.pass_over(step := stop.step if stop else steps)
-        course.finish(state, has_taken_part=False)
+        course.finish(has_taken_part=False)
         error = _like_that_of(stop) if stop else None
         if state.sections and course.is_opening and (error is not None or not stop):
             with course.being_behind(state, last), suppress(JobEnded, Overtaken):
@@ -165,7 +165,7 @@ def run(
         try:
             take_part()
             assert course
-            course.finish(state, has_taken_part=True)
+            course.finish(has_taken_part=True)
         except JobEnded as error:
             if not course:
                 raise
@@ -395,7 +395,6 @@ class Course:
         state.keeper, self._keeper, keeper.code = keeper, weakref.ref(keeper), code
         keeper.run, keeper.is_behind = self.run - self._is_behind, self._is_behind
         keeper.bystanders = self._bystanders
-        self._bystanders.note_run(state, keeper.run)
         self._keepers.add(keeper)
         return keeper
 
@@ -409,8 +408,7 @@ class Course:
             self._group, self._last_joiner = None, group._joiner
             loops.note_ending(self.first)
 
-    def finish(self, state: State, has_taken_part: bool) -> None:
-        self._bystanders.note_run(state, self.run)
+    def finish(self, has_taken_part: bool) -> None:
         self.run += 1
         if not has_taken_part:
             for keeper in self._keepers:

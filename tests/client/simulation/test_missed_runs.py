@@ -152,7 +152,12 @@ def test_a_drain_does_not_wait_for_every_other_state(other):
         assert job.shards() == [30] * 3 and "h0" not in hosts[-1]
 
 
-@pytest.mark.parametrize("kind", ["sharded", "replicated"])
+NOT_HANDED_OVER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the running state is handed over"
+)
+
+
+@pytest.mark.parametrize("kind", ["sharded", pytest.param("replicated", marks=NOT_HANDED_OVER)])
 def test_a_drain_in_the_last_training_leaves_rank_0_with_the_scores(kind):
     def program(job, shown, run):
         scores = shown if kind == "sharded" else State(dict(shown))
