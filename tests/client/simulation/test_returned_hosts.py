@@ -24,11 +24,11 @@ def test_the_wait_for_a_holder_that_was_a_spare_ends_when_it_has_rebooted():
         assert job.loads
 
 
-def reboot_a_last_holder(meanwhile=lambda cluster: None):
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a paused rank may outlive its agent")
+def test_so_it_does_if_nothing_starts_the_rebooted_hosts_rank_again():
     with sharded(spares=2) as job:
         job.freeze([job.cluster.agents["h1"], job.ranks[1]])
         strike(job, "kill", "h0")
-        meanwhile(job.cluster)
         job.run(10)
         job.cluster.agents["h1"].die()
         job.end(job.ranks[1])
@@ -42,22 +42,15 @@ def reboot_a_last_holder(meanwhile=lambda cluster: None):
             raise TimeoutError
 
 
-def test_so_it_does_if_nothing_starts_the_rebooted_hosts_rank_again():
-    reboot_a_last_holder()
-
-
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="boot ids are kept for one term")
-def test_so_it_does_under_a_leader_that_never_heard_the_old_agent():
-    reboot_a_last_holder(lambda cluster: cluster.kill_leader())
-
-
-def test_a_new_agent_with_no_reboot_does_not_end_the_wait_for_a_paused_holder():
+@pytest.mark.parametrize("is_another_machine", [False, True])
+def test_a_new_agent_with_no_reboot_does_not_end_the_wait_for_a_paused_holder(is_another_machine):
     with sharded(spares=2) as job:
         job.freeze([job.cluster.agents["h1"]])
         job.freeze([job.ranks[1]], 60)
         strike(job, "kill", "h0")
         job.run(10)
         job.cluster.agents["h1"].die()
+        job.cluster.boots["h1"] += is_another_machine
         job.cluster.start_agent("h1")
         job.make_steps(3)
         assert not job.loads

@@ -186,7 +186,7 @@ class Attendance:
         for each, newest, origins in [*record.strays, *seated]:
             pairs = zip(each.ranks, origins or each.ranks, strict=False)
             absent = {rank: origin for rank, origin in pairs if (each.host, origin) not in came}
-            if absent and not self._deaths.took_its_ranks(each.host, each.incarnation):
+            if absent and not self._deaths.took_its_ranks(each.incarnation):
                 member = Member(each.host, each.incarnation, tuple(absent))
                 away.append(Stray(member, newest, tuple(absent.values())))
         return away

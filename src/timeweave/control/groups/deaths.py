@@ -120,10 +120,11 @@ class Deaths:
         is_handed_on = incarnation in self._orderly and not self._has_rebooted(host, incarnation)
         return is_handed_on or self.is_latest(host, incarnation)
 
-    def took_its_ranks(self, host: str, incarnation: int) -> bool:
-        """Its host has rebooted, or it has crashed and no rank says that it has outlived it."""
-        if self._has_rebooted(host, incarnation):
-            return True
+    def took_its_ranks(self, incarnation: int) -> bool:
+        """It has crashed, and no rank says that it has outlived it.
+
+        A new boot id is no proof: another machine may have taken its host's name.
+        """
         is_missed = incarnation in self._survived or incarnation in self._orderly
         return not is_missed and self.has_ended(incarnation, SURVIVORS_S)
 
