@@ -319,6 +319,15 @@ def test_a_new_host_does_not_make_up_for_a_missing_one(tmp_path, short_hearing, 
         assert (admits(lost.bob), admits(lost.ann)) == (False, True)
 
 
+@pytest.mark.xfail(reason="it looks like a new host", strict=True, raises=Unavailable)
+def test_a_host_that_has_lost_its_cache_too_keeps_no_good_grant_out(tmp_path, short_hearing):
+    lost = Revoked(tmp_path, [1], has_backup=False)
+    lost.memories[0] = Witness()
+    with lost.service.running():
+        lost.beat(0, 1, 2)
+        assert admits(lost.ann, timeout_s=3)
+
+
 def test_or_until_those_that_it_has_not_seen_are_drained(tmp_path, short_hearing):
     lost = Revoked(tmp_path, [1], has_backup=False)
     with lost.service.running():
