@@ -10,9 +10,9 @@ Found by a tester, a model that had written none of the code.
 
 **Cost.** A program that keeps an earlier `State` through a long run is not drained in it. Rank 0 logs why.
 
-**What that left.** A later `State` holds a drain up only [if it is sharded](drain-drops-later-sharded-state.md). Nor can anything hold up a host's death. The replicated case of `test_a_drain_in_the_last_training_leaves_rank_0_with_the_scores` showed the first.
+**Open.** A later `State` holds a drain up only [if it is sharded](drain-drops-later-sharded-state.md). Nor can anything hold up a host's death. The replicated case of `test_a_drain_in_the_last_training_leaves_rank_0_with_the_scores` shows the first.
 
 One try let every other `State` hold a drain up. It passed that test, and failed `test_a_drain_does_not_wait_for_every_other_state`, whose program makes the same calls: a job that keeps its last scores would never move.
-So the spare now [gets the waiting `State`](spare-lacks-waiting-state.md) too.
+Another try [gave the spare the waiting `State`](spare-lacks-waiting-state.md), and was undone too.
 
 **Test.** `test_a_drain_in_the_last_evaluation_leaves_rank_0_with_the_model` in `tests/client/simulation/test_missed_runs.py`. Two tests had demanded `StateError` after a drain in an evaluation. They now demand the right values, and one demands that error after a pause instead.

@@ -12,7 +12,7 @@ the list of idle processes, their last words, and the connections of ranks that 
 
 **Not chosen.** To take a new agent as proof of the death: ranks outlive their agent.
 
-If nothing starts that host's ranks again, [its boot id](rebooted-host-without-ranks.md) is the evidence.
+**Open.** If nothing starts that host's ranks again, [the job still waits](rebooted-host-without-ranks.md).
 
 **Cost.** An id for each rank in a request of `run`, and two in the record for each rank that has moved. Earlier records open with none.
 

@@ -4,14 +4,16 @@ Found by a model, as it worked on [an earlier bug](drain-in-last-evaluation-lose
 
 **How it showed.** Rank 0's host was killed in the last evaluation, or drained in the last training. The job exited with 0, and nobody saved the other `State`.
 
-**Cause.** A spare got only the running `State`.
+**Cause.** A spare gets only the running `State`.
 
-**Fix.** `client/waiting.py` copies the waiting replicated states to it. The evidence is that every rank showed the same digest in this run, and that no holder's has changed. The copy gets no number, so a further run does not trust what the spare's program does to it.
+**Failed try.** The waiting replicated states were copied to the spare, if every rank had shown the same digest in this run and no holder's had changed since. A tester, also a model, then showed three new faults on real processes:
 
-**Cost.** One more short call in each generation of a program that holds such a state. A spare's admission also hashes and copies it. The spare now runs code under `if state.rank == 0` that it used to skip, without the variables that steps set.
-A change that only the lost rank made to a waiting state, from within another's run, is not seen: the spare gets the others' values.
+- After a drain or a pause, the spare and the former holder were both rank 0 of the waiting state. Both wrote the report, one with none of the losses.
+- A change that only the lost rank had made, from within another state's run, was not seen. The spare saved the others' values as rank 0's, and exited with 0.
+- The spare ran code under `if state.rank == 0` without the variables that steps set. It raised, and that ended a job which used to finish.
 
-**Open.** With no such evidence, or for a sharded state, `state.rank` stays -1. `test_some_process_ends_as_rank_0_of_a_state_that_only_rank_0_had_changed` shows a case whose values died with their host, so that only an error could help.
-None was added. The library learns that the results are wanted only when the program reads `state.rank`, and the manual tells every program to read it, also one that will run that state again.
+A wrong file is worse than none, so it was undone.
 
-**Test.** `tests/client/simulation/test_waiting_states.py`, and the replicated case of `test_a_drain_in_the_last_training_leaves_rank_0_with_the_scores`.
+**Open.** The spare's `state.rank` stays -1, and the ranks that stayed keep their values. No error was added. The library learns that the results are wanted only when the program reads `state.rank`, and the manual tells every program to read it, also one that will run that state again.
+
+**Test.** `test_a_loss_in_the_last_evaluation_leaves_rank_0_with_the_model` in `tests/client/simulation/test_waiting_states.py`, and the replicated case of `test_a_drain_in_the_last_training_leaves_rank_0_with_the_scores`, are expected to fail. That file's other tests show the first two faults of the try.
