@@ -1,7 +1,10 @@
 """Ordinary loops that a `Job` once trained to wrong weights, or still does, in one process."""
 
+import gc
 import threading
 from contextlib import suppress
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import numpy as np
 import pytest
@@ -62,6 +65,18 @@ def test_a_packages_object_in_a_modules_thread_local_is_put_back(steps, monkeypa
                 model.local.table = Table()
             model.local.table.add(step.number)
     assert model.local.table.rows == [0, 1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="a copy takes its owner's place")
+def test_a_temporary_folder_in_a_modules_thread_local_outlasts_a_load(steps, tmp_path):
+    model = nn.Identity()
+    model.local = threading.local()
+    for step in steps({1: 1}, model=model):
+        with step:
+            gc.collect()
+            if not hasattr(model.local, "scratch"):
+                model.local.scratch = TemporaryDirectory(dir=tmp_path)
+            Path(model.local.scratch.name, "last").touch()
 
 
 class Noise:
