@@ -330,12 +330,26 @@ def test_nor_does_one_with_a_short_queue():
         require(not any(errors), f"it failed inside its limit: {errors}")
 
 
-def across_a_trunk() -> Job:
-    """Planned for 2.4 s. The trunk is the last link, and as full as the ports."""
+@still_open("a connection's wait is timed from its own starving", "^the error came late")
+@with_any_luck
+def test_a_long_call_across_a_crawling_trunk_fails_in_time():
+    job = start(two_racks(GBPS), "all-to-all", 1_190_000)  # planned for 19 s
+    job.network.queue_bytes = 16 << 10
+    slow_down(job, 4, 0.035)
+    assert all("too slow" in error for error in finish(job))
+    require(job.network.now < 30, f"the error came late, after {job.network.now:.1f} s")
+
+
+def two_racks(trunk_gbps: float) -> Topology:
+    """The trunk is the last link."""
     hosts = tuple(Host(f"h{n}") for n in range(4))
     ports = (Link(host.name, "aabb"[n], GBPS, 100) for n, host in enumerate(hosts))
-    links = (*ports, Link("a", "b", GBPS * 4 / 3, 100))
-    return start(Topology(hosts, links, (Switch("a"), Switch("b"))), "all-to-all", 200_000, steps=3)
+    return Topology(hosts, (*ports, Link("a", "b", trunk_gbps, 100)), (Switch("a"), Switch("b")))
+
+
+def across_a_trunk() -> Job:
+    """Planned for 2.4 s. The trunk is as full as the ports."""
+    return start(two_racks(GBPS * 4 / 3), "all-to-all", 200_000, steps=3)
 
 
 def slowed_call_of_two_steps(
