@@ -9,3 +9,5 @@
 **The try.** Two hooks that hold the very same objects are alike, whatever those contain.
 
 **Cost.** A loop that adds one function with one tensor to one module twice is refused if a failure falls between, as it is without the tensor.
+
+**Test.** `test_a_spare_does_not_run_a_hook_with_a_changing_tensor_twice` is expected to fail.

@@ -6,12 +6,12 @@ from contextvars import ContextVar
 
 import pytest
 
-from tests.torch_backend import test_reached
+from tests.torch_backend import test_reached, test_repeats
 from tests.torch_backend.test_saving import load, save, torch
-from tests.torch_backend.test_unnamed import saver_of
+from tests.torch_backend.test_unnamed import double, saver_of
 from timeweave import InputError
 
-nn, pytestmark = torch.nn, test_reached.pytestmark
+nn, pytestmark, steps = torch.nn, test_reached.pytestmark, test_repeats.steps
 
 
 def still_open(reason):
@@ -52,6 +52,29 @@ def test_a_hooks_change_deep_inside_a_data_set_is_put_back():
     model, rows = nn.Identity(), Rows()
     model.register_forward_hook(lambda *_: rows.take())
     assert_repeats_or_is_refused(model, lambda: model(0))
+
+
+@still_open("its value is in no attribute, and it cannot be unset")
+def test_a_hooks_context_variable_without_a_default_is_unset_again():
+    def hook(*_):
+        count.set(count.get(0) + 1)
+        return count.get()
+
+    model, count = nn.Identity(), ContextVar("count")
+    model.register_forward_hook(hook)
+    assert_repeats_or_is_refused(model, lambda: model(0))
+
+
+@still_open("the hook is put back, and the program's variable is not")
+def test_a_hook_whose_handle_the_loop_has_dropped_is_removed_again(steps):
+    model, handle = nn.Identity(), None
+    with suppress(InputError):
+        for step in steps({1: 1}, model=model):
+            with step:
+                if handle:
+                    handle.remove()
+                handle = None if step.number else model.register_forward_hook(double)
+        assert model(1) == 1
 
 
 @still_open("the count is copied, and the file cannot be")

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from threading import Lock
 
 import pytest
@@ -95,6 +95,36 @@ class HooksAChangingTensor(Trainer):
             self.model.register_forward_hook(partial(scale, self.model.gain))
             self.is_hooked = True
         return super().run(number)
+
+
+class HooksAChangingTensorOnce(HooksAChangingTensor):
+    def prepare(self):
+        super().prepare()
+        self.once = cache(lambda run: run())
+
+    def add(self):
+        self.model.register_forward_hook(partial(scale, self.model.gain))
+
+    def run(self, number):
+        self.model.gain += 1
+        self.once(self.add)
+        return Trainer.run(self, number)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no flag shows that it is added once")
+def test_a_spare_does_not_run_a_hook_with_a_changing_tensor_twice():
+    def begin():
+        return (trainer := HooksAChangingTensorOnce()), saver_of(trainer.model)
+
+    trainer, saver = begin()
+    with saver.watching():
+        trainer.run(0)
+        images, expected = save(saver), trainer.run(1)
+    del trainer, saver
+    spare, saver = begin()
+    with saver.watching():
+        load(saver, images)
+        assert spare.run(1) == expected
 
 
 class KeepsItsBatch(Trainer):

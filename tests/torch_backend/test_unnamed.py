@@ -11,6 +11,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from tests.open_bugs import still_open
 from tests.torch_backend import test_saving
 from tests.torch_backend.test_saving import Saver, load, save, torch
 from timeweave import InputError
@@ -124,6 +125,7 @@ def in_the_trainer_of_a_later_hook(model):
             model.register_forward_hook(trainer.weigh)
 
     trainer = Gain()
+    trainer.factor = None
     vars(trainer).update(net=model, sgd=torch.optim.SGD(model.parameters()), lock=threading.Lock())
     return step
 
@@ -228,6 +230,28 @@ def test_survivors_and_spares_agree_with_the_plain_loop_on_what_is_kept(prepare)
         for _ in range(2):
             load(saver, images[3])
             assert [step(3), step(4)] == expected[3:]
+
+
+class Boost:
+    """No other test's hook may name its attribute, or a `Job` follows that from the start."""
+
+    def weigh(self, layer, rows, out):
+        return out * self.late_boost
+
+
+@still_open("the spare's trainer has no such attribute yet", "is missing here", InputError)
+def test_a_spare_gets_a_trainers_attribute_that_the_loop_first_set():
+    def prepare(model):
+        def step(number):
+            trainer.late_boost = number
+            if number == 1:
+                model.register_forward_hook(trainer.weigh)
+
+        trainer, sgd = Boost(), torch.optim.SGD(model.parameters())
+        vars(trainer).update(net=model, sgd=sgd, lock=threading.Lock())
+        return step
+
+    test_survivors_and_spares_agree_with_the_plain_loop_on_what_is_kept(prepare)
 
 
 def test_a_second_hook_that_a_spare_would_take_for_the_first_is_refused():
