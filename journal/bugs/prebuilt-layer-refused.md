@@ -1,13 +1,13 @@
-# A layer from before the loop was refused once the loop added and trained it
+# A layer from before the loop is refused once the loop adds and trains it
 
 **Found by** a tester, which is a model, on real processes. With no fault, the loop raised an `InputError` that called the layer unnamed.
 
-**Cause.** It stayed an unnamed module, whose parameters a load would not put back in place.
+**Cause.** It stays an unnamed module, whose parameters a load would not put back in place.
 
-**Fix.** `client/torch/recruits.py` keeps the first values of unnamed modules' tensors. Once the model or an optimizer holds one of those, the module counts as given, on a spare too. A load of an earlier image gives it its first values.
+**Open.** Release 0.5.0 ran this loop if nothing failed. Naming the layer in the state avoids the refusal.
 
-**Limits.** One that gathered gradients in an earlier step, outside the state, is still refused. So is a sharded or lazy one. Two of one class with equal values cannot be told apart, and come back as copies.
+**A try that was undone** (42bedf8c) kept the first values of every unnamed module's tensors, and counted such a module as given once the model or an optimizer held one of them.
+Another tester showed silently wrong weights after one lost host: a teacher that the failed try had attached got its buffers from before the loop. And a mapped encoder of 200 MB,
+which never joined the model, cost each process 200 MB of its own. The clear refusal is the lesser harm.
 
-**Cost.** One copy of each unnamed module's parameters and buffers, a teacher's too. While there is such a module, each save goes through the model's parameters once more.
-
-**Tests.** `tests/torch_backend/test_recruits.py`.
+**Test.** `test_the_loop_may_add_and_train_a_layer_that_was_built_before_it` in `tests/torch_backend/test_ordinary_loops.py`, which is expected to fail.

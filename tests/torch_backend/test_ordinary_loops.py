@@ -134,6 +134,19 @@ def test_a_global_that_a_special_method_changes_is_put_back():
         assert model(0) == first
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="it still counts as an unnamed module")
+def test_the_loop_may_add_and_train_a_layer_that_was_built_before_it(steps):
+    model, block = nn.Sequential(nn.PReLU()), nn.Linear(1, 1)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    for step in steps({}, model=model, optimizer=optimizer):
+        with step:
+            if step.number == 1:
+                optimizer.add_param_group({"params": model.append(block)[1].parameters()})
+            model(torch.ones(1)).sum().backward()
+        optimizer.step()
+    assert model[1] is block
+
+
 def test_a_load_undoes_nothing_that_the_loop_does_once_an_epoch(steps):
     model, noise, task, rows, epoch = Noisy(), Noise(), Logging(), np.zeros(2), 0
     for step in steps({1: 1}, model=model):

@@ -25,6 +25,7 @@ from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespac
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary, ref
 
+import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
@@ -131,8 +132,7 @@ class Contents:
         held = (each.it for each in self._given.values() if id(each.it) not in self.reached)
         return [it for it in held if isinstance(it, TRAINED)]
 
-    def add(self, roots: Iterable[tuple[str, Any]], first: dict[int, Fields] | None = None) -> None:
-        """If the loop has begun, `first` has the fields that they had before, by id."""
+    def add(self, roots: Iterable[tuple[str, Any]]) -> None:
         waiting = deque(roots)
         while waiting:
             path, it = waiting.popleft()
@@ -150,8 +150,7 @@ class Contents:
                 self.edges.append((path, it))
             if not (access := access_to(it.__class__)):
                 continue
-            held = first[id(it)] if first and id(it) in first else access.read(it)
-            if is_trainer(it, held):
+            if is_trainer(it, held := access.read(it)):
                 self.edges.append((path, it))
                 self.trainers.add(id(it))
                 self.helpers |= set() if is_hooks else {id(it)}
@@ -160,8 +159,6 @@ class Contents:
                 self._given[path] = _Given(it, access, held)
             if isinstance(it, Tensor):
                 self._add_tensor(path, it)
-                if first:  # it may have changed since, so every image needs its elements
-                    self._frozen.pop(path, None)
             if isinstance(it, threading.local):  # where a program keeps its files and connections
                 self.reached.add(id(it))
                 self._held_locals.add(id(it))
@@ -202,7 +199,7 @@ class Contents:
             path: self._savable(it, change) if id(it) in self.reached else change
             for path, (it, access, fields) in self._given.items()
             if (is_whole := path in self._whole) or not _holds_just(it, fields)
-            if (change := _all(access.read(it)) if is_whole else change_of(fields, access.read(it)))
+            if (change := _all(access.read(it)) if is_whole else _change(fields, access.read(it)))
         }
         self._leave_companions(changes)
         for values in (change.values for change in changes.values()):
@@ -229,7 +226,7 @@ class Contents:
 
         def record(path: str | None, tensor: Tensor) -> Record:
             place = self.storages.place_of(tensor, numbers) if layout.is_plain(tensor) else None
-            is_frozen = path in self._frozen and layout.have_equal_bits(self._frozen[path], tensor)
+            is_frozen = path in self._frozen and _have_equal_bits(self._frozen[path], tensor)
             if (is_frozen and path not in self._whole) or (path and is_lazy(tensor)):
                 return Record(path, place, None)
             is_whole = place or path or tensor is layout.local(tensor)
@@ -286,7 +283,7 @@ class Contents:
                 fields |= {key: now[key] for key in change.left if key in now}
                 for key in set(change.left) - now.keys():
                     del fields[key]
-            if change_of(fields, now):
+            if _change(fields, now):
                 access.write(it, fields)
                 swaps += [(now[k], new) for k, new in fields.items() if now.get(k, new) is not new]
         self.handles.note_load(hooks, present)
@@ -397,6 +394,11 @@ def is_trainer(it: Any, fields: Fields) -> bool:
     return holds_job(fields) or all(any(isinstance(each, kind) for each in held) for kind in kinds)
 
 
+def _have_equal_bits(kept: Tensor, tensor: Tensor) -> bool:
+    is_alike = (kept.shape, kept.dtype) == ((own := layout.local(tensor)).shape, own.dtype)
+    return is_alike and np.array_equal(layout.bytes_of(kept), layout.bytes_of(own))
+
+
 def _holds_just(it: Any, fields: Fields) -> bool:
     """A quick look at a list or a dict, which may be a whole data set. False for anything else."""
     if type(it) not in (list, dict) or len(it) != len(fields):
@@ -410,7 +412,7 @@ def _all(fields: Fields) -> Change:
     return Change([], fields, None, is_whole=True)
 
 
-def change_of(old: Fields, new: Fields) -> Change | None:
+def _change(old: Fields, new: Fields) -> Change | None:
     if len(old) == len(new) and all(map(is_, (*old, *old.values()), (*new, *new.values()))):
         return None
     values = {key: value for key, value in new.items() if key not in old or old[key] is not value}

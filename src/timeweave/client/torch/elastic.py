@@ -107,7 +107,6 @@ class Job:
             saver.strangers.begin_step(is_restored=True)
             with self._calling():
                 number = restore()
-            saver.recruits.settle()
             saver.strangers.accept()
             return number
 

@@ -43,17 +43,6 @@ def bytes_of(tensor: Tensor) -> np.ndarray:
     return memory_of(flat.view(torch.uint8))
 
 
-def have_equal_bits(kept: Tensor, tensor: Tensor) -> bool:
-    is_alike = (kept.shape, kept.dtype) == ((own := local(tensor)).shape, own.dtype)
-    return is_alike and has_bits(own) and np.array_equal(bytes_of(kept), bytes_of(own))
-
-
-def fill(tensor: Tensor, value: Tensor) -> None:
-    if not np.array_equal(bytes_of(tensor), bytes_of(value)):  # a file may be mapped read-only
-        once = tuple(slice(None if stride else 1) for stride in tensor.stride())
-        tensor[once].copy_(value[once])
-
-
 def storage_id(tensor: Tensor) -> int:
     return tensor.untyped_storage()._cdata if is_plain(tensor := local(tensor)) else id(tensor)
 
@@ -112,7 +101,9 @@ class Loader:
             self._taken.add(storage._cdata)
         tensor = torch.empty(0, dtype=dtype, device="cpu")
         tensor.set_(self._storages[name], offset, shape, strides)
-        fill(tensor, value)
+        if not np.array_equal(bytes_of(tensor), bytes_of(value)):  # a file may be mapped read-only
+            once = tuple(slice(None if stride else 1) for stride in strides)
+            tensor[once].copy_(value[once])
         if old is not None and elements_id(old) != elements_id(tensor):
             old.data = tensor
         return tensor if old is None else old

@@ -35,7 +35,6 @@ from timeweave.client.torch.layout import elements_id, local, storage_id
 from timeweave.client.torch.links import relink
 from timeweave.client.torch.pickling import CANNOT_PICKLE, Split, from_image, split, to_pieces
 from timeweave.client.torch.reach import Reach
-from timeweave.client.torch.recruits import Recruits
 from timeweave.client.torch.repeats import Repeats
 from timeweave.client.torch.unnamed import Strangers, adopt_kin
 from timeweave.errors import InputError
@@ -100,8 +99,7 @@ class Saver:
         self.trained = self._contents.trained
         self.strangers = Strangers(alive, self._is_saved)
         reach, adders = Reach(self._contents), find_adders()
-        reach.add(unnamed := self.strangers.place_modules(), adders, hooks_elsewhere())
-        self.recruits = Recruits(unnamed, self._contents, self._is_saved)
+        reach.add(self.strangers.place_modules(), adders, hooks_elsewhere())
         self.strangers.accept()
         self._bulk = reach.bulk
         self.flags = flags = Flags(adders, self._contents.paths)
@@ -180,10 +178,9 @@ class Saver:
         training.refuse_unreduced(self.trained)
         withheld = {name: own for name, own in self._withheld.items() if name not in names}
         splits = {name: it for name, it in self._saved.items() if name not in withheld}
-        late = self.recruits.get(), self._late.get()
         contents, self._storages = self._contents.get(self._shown()), self._shown_storages()
         self._saved, self._withheld = {}, {}
-        return splits, withheld, contents, [entry.get() for entry in self.own], late
+        return splits, withheld, contents, [entry.get() for entry in self.own], self._late.get()
 
     def _set_own(self, values: Any) -> None:
         """An undisturbed job loads only modules, to try them. Other loading may not be undone."""
@@ -191,8 +188,7 @@ class Saver:
         self._set_all(values, nn.Module if is_unchanged else object)
 
     def _set_all(self, values: Any, kind: type = object) -> None:
-        splits, withheld, contents, own, (recruits, late) = values
-        self.recruits.load(recruits)
+        splits, withheld, contents, own, late = values
         self._late.load(late)
         self._bulk.check()
         splits = self._loaded | splits
