@@ -4,6 +4,7 @@ import pytest
 
 from tests.client.simulation.sharded import sharded, strike
 from timeweave import CollectiveError, StateError
+from timeweave.protocol.agree import limits
 
 
 def test_the_spares_of_a_job_that_ends_in_an_error_raise_soon():
@@ -107,3 +108,16 @@ def test_but_they_go_on_without_one_that_stays_silent():
         job.may_load = True
         job.run(2)
         job.make_steps(3, within_s=60)
+
+
+def test_a_spares_wait_does_not_count_as_a_members_silence_in_a_restart(monkeypatch):
+    monkeypatch.setattr(limits, "SILENCE_S", 6)  # the simulated agents know no other limit
+    failures = []
+    with sharded(silence_s=6, on_failure=failures.append) as job:
+        job.make_steps(3)
+        job.run(11)
+        strike(job, "freeze", "h2", for_s=1)
+        job.cluster.restart_agent("h0", away_s=0.2)
+        job.run(3)
+        job.make_steps(3)
+    assert not failures

@@ -678,10 +678,12 @@ class Rendezvous:
         if not (record := meeting.record or meeting.first) or meeting.broken:
             return None
         old, missing = record.membership, meeting.waiting.missing
-        if not missing or old.silence_s >= SILENCE_S or not meeting.arrivals:
+        if not missing or old.silence_s >= SILENCE_S:
             return None
-        limit_s, first = old.silence_s + REPORTING_S, next(iter(meeting.arrivals.values()))
-        if time.monotonic() < max(meeting.listening_s, first.first_s) + limit_s:
+        hosts = {member.host for member in old.members}  # a spare may have waited for long
+        first = next((each for each in meeting.arrivals.values() if each.join.host in hosts), None)
+        limit_s = old.silence_s + REPORTING_S
+        if not first or time.monotonic() < max(meeting.listening_s, first.first_s) + limit_s:
             return None
         for member in old.members:
             if member.host in meeting.waiting.hosts and self.deaths.has_agent(
