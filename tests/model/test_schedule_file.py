@@ -80,6 +80,21 @@ def test_files_of_format_2_still_open(collective, tmp_path):
         assert len(flat["send_chunk"]) == 5 * verify(schedule).sends == 30
 
 
+@pytest.mark.parametrize(
+    ("name", "version", "figures"),
+    [
+        ("all-gather", "f8340022a2279510", "39 sends repeated 2,000 times, finish 4.37385 ms"),
+        ("groups", "385acc278bcdbe60", "13 groups, 4,109 sends, finish 4.39785 ms"),
+    ],
+)
+def test_files_of_format_3_still_open(name, version, figures):
+    """Release 0.5.0 wrote them, and printed these figures."""
+    path = SAMPLES / f"format-3-{name}.plan"
+    result = CliRunner().invoke(main, ["verify", str(path)])
+    assert (path.read_bytes()[8], result.exit_code) == (3, 0)
+    assert result.output.startswith(version) and figures in result.output
+
+
 @settings(max_examples=40)
 @given(st.lists(st.integers(-(2**63), 2**63 - 1)), st.sampled_from([1, 3000]))
 def test_any_integers_survive(values, repeats):
