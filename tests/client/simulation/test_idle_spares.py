@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.client.simulation.sharded import sharded, strike
+from tests.client.simulation.sharded import Holder, Sharded, sharded, strike
 from timeweave import CollectiveError, StateError
 from timeweave.protocol.agree import limits
 
@@ -110,7 +110,14 @@ def test_but_they_go_on_without_one_that_stays_silent():
         job.make_steps(3, within_s=60)
 
 
-def test_a_spares_wait_does_not_count_as_a_members_silence_in_a_restart(monkeypatch):
+@pytest.mark.parametrize("host", ["h4", "h3"], ids=["its own host", "a member's"])
+def test_a_spares_wait_does_not_count_as_a_members_silence_in_a_restart(monkeypatch, host):
+    def new_rank(job, number):
+        holder = Holder(job, number)
+        holder.host = host if number == 4 else holder.host
+        return holder
+
+    monkeypatch.setattr(Sharded, "new_rank", new_rank)
     monkeypatch.setattr(limits, "SILENCE_S", 6)  # the simulated agents know no other limit
     failures = []
     with sharded(silence_s=6, on_failure=failures.append) as job:

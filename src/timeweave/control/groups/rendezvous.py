@@ -681,7 +681,8 @@ class Rendezvous:
         if not missing or old.silence_s >= SILENCE_S:
             return None
         hosts = {member.host for member in old.members}  # a spare may have waited for long
-        first = next((each for each in meeting.arrivals.values() if each.join.host in hosts), None)
+        came = (each for each in meeting.arrivals.values() if not each.join.is_spare)
+        first = next((each for each in came if each.join.host in hosts), None)
         limit_s = old.silence_s + REPORTING_S
         if not first or time.monotonic() < max(meeting.listening_s, first.first_s) + limit_s:
             return None
