@@ -6,6 +6,7 @@ changes nothing for other backends, and never raises: what is wrong is said when
 
 from __future__ import annotations
 
+import atexit
 import sys
 from functools import partial
 from typing import Any, NamedTuple, NoReturn
@@ -51,9 +52,10 @@ def register() -> None:
         create = partial(_refuse, f"needs PyTorch {OLDEST[0]}.{OLDEST[1]} or later")
     else:
         try:
-            from timeweave.client.torch import hooks
+            from timeweave.client.torch import exiting, hooks
 
             hooks.install()
+            atexit.register(exiting.at_exit)  # this early, so it runs after the program's own
         except (AttributeError, ImportError) as error:
             create = partial(_refuse, f"does not know this PyTorch ({error})")
     dist.Backend.register_backend(NAME, create, extended_api=True, devices=["cpu"])

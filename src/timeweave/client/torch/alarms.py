@@ -25,6 +25,7 @@ from timeweave.client.agent_socket import AgentSocket
 from timeweave.client.channel import Channel
 from timeweave.client.group import Group
 from timeweave.client.joining import GREETING_S
+from timeweave.client.torch.exiting import Watcher
 from timeweave.client.torch.order import open_calls
 from timeweave.client.torch.probes import PATIENCE_S
 from timeweave.client.torch.usher import POLL_S
@@ -76,7 +77,8 @@ class Alarms:
     def start(self) -> None:
         """Once the launch has a second group."""
         if self._started.acquire(blocking=False):
-            threading.Thread(target=self._watch, name="timeweave-alarms", daemon=True).start()
+            self._thread = Watcher(self._watch, "timeweave-alarms")
+            self._thread.start()
 
     def meet(self, cause: Cause, text: str) -> None:
         """Rule 1."""
@@ -129,7 +131,7 @@ class Alarms:
     def _watch(self) -> None:
         since_s: dict[int, float] = {}
         while self._kin:
-            time.sleep(POLL_S)
+            self._thread.pause(POLL_S)
             since_s = self._heed_all(since_s)
             if self._marks:
                 with contextlib.suppress(TimeweaveError, OSError):  # the groups hear of that too

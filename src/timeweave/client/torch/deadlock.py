@@ -23,6 +23,7 @@ import torch.distributed as dist
 
 from timeweave.client.hazards import own_calls
 from timeweave.client.stuck import HARMLESS, MOST_MEMBERS, OWN, STUCK_S, has_handler, module_of
+from timeweave.client.torch.exiting import Watcher
 from timeweave.client.torch.order import open_calls
 from timeweave.client.torch.runner import Runner
 from timeweave.client.torch.work import FUTURE_THREAD, Work
@@ -63,12 +64,13 @@ class Deadlocks:
     def __init__(self, world: Runner, store: dist.Store) -> None:
         self._kin, self._own = world.kin, world.global_ranks[world.rank]
         self._store = dist.PrefixStore("stuck", store)
-        threading.Thread(target=self._watch, name="timeweave-deadlocks", daemon=True).start()
+        self._thread = Watcher(self._watch, "timeweave-deadlocks")
+        self._thread.start()
 
     def _watch(self) -> None:
         looked_s = None
         while self._kin:
-            time.sleep(LOOK_S)
+            self._thread.pause(LOOK_S)
             for runner in filter(self._may_be_in_ring, list(self._kin)):
                 since_s = _blocked_s(runner)
                 if since_s and looked_s != since_s < time.monotonic() - STUCK_S and _is_alone():
@@ -109,7 +111,7 @@ class Deadlocks:
         while _blocked_s(runner) == since_s:
             if not has_read and (has_read := store.add("any", 0) > store.add(name, 0)):
                 _break(runner, ring_through(self._own, entry_of))
-            time.sleep(LOOK_S)
+            self._thread.pause(LOOK_S)
         store.set(str(self._own), b"")  # a later group may get the same name
         for key in "any", name:
             store.add(key, -1)

@@ -1,0 +1,76 @@
+"""A rank whose program has ended well exits with 0, whatever other threads were doing."""
+
+import sys
+
+import pytest
+
+from tests.torch_backend import test_backend
+from tests.torch_backend.test_backend import bed, run  # noqa: F401
+
+pytestmark = [*test_backend.pytestmark, pytest.mark.any_torch]
+# ruff: noqa: F811
+
+START = """
+import atexit, os, signal, subprocess, sys, time, torch, torch.distributed as dist
+from timeweave.client.torch import deadlock
+deadlock.STUCK_S, deadlock.LOOK_S = 0.2, 0.5
+def start():
+    dist.init_process_group("timeweave")
+    return dist.get_rank()
+class SlowShutdown:
+    def __del__(self, sleep=time.sleep):
+        sleep(2)
+sys.slow_shutdown = SlowShutdown()
+"""
+# After its long wait, rank 1 has an entry to take out of the store, whose host it pauses.
+IN_THE_STORE = """
+rank, pair, pid = start(), dist.new_group([0, 1]), torch.tensor(os.getpid())
+time.sleep(3 * (rank == 0))
+dist.broadcast(pid, 0, pair)
+if rank:
+    os.kill(pid.item(), signal.SIGSTOP)
+    try:
+        dist.destroy_process_group()
+        time.sleep(1)
+    finally:
+        subprocess.Popen(["sh", "-c", f"sleep 1; kill -CONT {pid.item()}"])
+else:
+    time.sleep(5)
+"""
+# Gloo's thread has the last hold on the tensor, and rank 0 keeps Python's lock from it.
+GLOO_FREES_LATE = """
+rank, gloo = start(), dist.new_group(backend="gloo")
+dist.barrier()
+time.sleep(0.5 * rank)
+sys.setswitchinterval(100)
+work = dist.all_reduce(torch.ones(1), group=gloo, async_op=True)
+if rank:
+    work.wait()
+else:
+    del work
+    until_s = time.monotonic() + 2
+    while time.monotonic() < until_s:
+        pass
+"""
+IN_AN_EXIT_HANDLER = """
+def last_call():
+    try:
+        dist.all_reduce(total := torch.ones(1))
+        assert total == 2
+    except BaseException:
+        os._exit(1)
+atexit.register(last_call)
+start()
+"""
+
+
+@pytest.mark.parametrize(
+    "program",
+    [
+        pytest.param(IN_THE_STORE, id="the backend's is in the store"),
+        pytest.param(GLOO_FREES_LATE, id="Gloo's frees a tensor"),
+        pytest.param(IN_AN_EXIT_HANDLER, id="the program's own handler makes a call"),
+    ],
+)
+def test_no_thread_aborts_the_exit(bed, tmp_path, program):
+    run(bed, tmp_path, [sys.executable, "-c", START + program], hosts=["b", "c"])
