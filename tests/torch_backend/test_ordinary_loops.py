@@ -1,10 +1,12 @@
 """Ordinary loops that a `Job` once trained to wrong weights, or still does, in one process."""
 
 import gc
+import os
 import threading
 from contextlib import suppress
 from pathlib import Path
-from tempfile import TemporaryDirectory
+from shutil import rmtree
+from tempfile import TemporaryDirectory, mkdtemp
 
 import numpy as np
 import pytest
@@ -67,7 +69,6 @@ def test_a_packages_object_in_a_modules_thread_local_is_put_back(steps, monkeypa
     assert model.local.table.rows == [0, 1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="a copy takes its owner's place")
 def test_a_temporary_folder_in_a_modules_thread_local_outlasts_a_load(steps, tmp_path):
     model = nn.Identity()
     model.local = threading.local()
@@ -77,6 +78,65 @@ def test_a_temporary_folder_in_a_modules_thread_local_outlasts_a_load(steps, tmp
             if not hasattr(model.local, "scratch"):
                 model.local.scratch = TemporaryDirectory(dir=tmp_path)
             Path(model.local.scratch.name, "last").touch()
+
+
+class Scratch:
+    def __init__(self, parent):
+        self.folder, self.uses = TemporaryDirectory(dir=parent), 0
+        self.name = self.folder.name
+
+    def use(self):
+        self.uses += 1
+        Path(self.name, str(self.uses)).touch()
+
+
+class DeletingScratch(Scratch):
+    def __init__(self, parent):
+        self.name, self.uses = mkdtemp(dir=parent), 0
+
+    def __del__(self):
+        rmtree(self.name, ignore_errors=True)
+
+
+DELETES = pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="the original is dropped")
+
+
+@pytest.mark.parametrize("kind", [Scratch, pytest.param(DeletingScratch, marks=DELETES)])
+def test_the_owner_of_a_folder_is_put_back_and_keeps_its_files(steps, tmp_path, kind):
+    model = nn.Identity()
+    model.local = threading.local()
+    for step in steps({1: 1}, model=model):
+        with step:
+            gc.collect()
+            if not step.number:
+                model.local.scratch = kind(tmp_path)
+            model.local.scratch.use()
+    assert sorted(os.listdir(model.local.scratch.name)) == ["1", "2", "3"]
+
+
+def spares_scratch(parent):
+    """On another host, where the folder is not."""
+    saver = saver_of(model := nn.Identity())
+    model.scratch = Scratch(parent)
+    model.scratch.use()
+    images = save(saver)
+    model.scratch.folder.cleanup()
+    del model, saver
+    gc.collect()
+    load(saver_of(spare := nn.Identity()), images)
+    return spare.scratch
+
+
+def test_a_spare_makes_the_temporary_folder_that_it_is_given(tmp_path):
+    (scratch := spares_scratch(tmp_path)).use()
+    assert Path(scratch.name, "2").exists()
+    scratch.folder.cleanup()
+    assert not os.listdir(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="files are in no image")
+def test_a_spare_has_the_files_of_that_folder(tmp_path):
+    assert Path(spares_scratch(tmp_path).name, "1").exists()
 
 
 class Noise:

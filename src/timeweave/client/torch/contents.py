@@ -21,6 +21,7 @@ import threading
 from collections import defaultdict, deque
 from collections.abc import Hashable, Iterable, Iterator, Mapping
 from operator import is_
+from tempfile import TemporaryDirectory
 from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary, ref
@@ -53,6 +54,7 @@ from timeweave.client.torch.fields import (
     write_nothing,
     write_tensor,
 )
+from timeweave.client.torch.folders import reduce_folder
 from timeweave.client.torch.handles import Handles, Hook
 from timeweave.client.torch.leftovers import Finished, Graphs, Iterators, drop, is_passing
 from timeweave.client.torch.originals import Originals
@@ -458,6 +460,8 @@ class _Pickler(pickle.Pickler):
             return self._reduce_tensor(value)
         if isinstance(value, DeviceMesh):
             return reduce_mesh(value)
+        if type(value) is TemporaryDirectory:
+            return reduce_folder(value)
         if isinstance(value, dist.ProcessGroup):
             return _group, (value.group_name,)
         if isinstance(value, dist.Work):
