@@ -3,7 +3,9 @@
 import gc
 import os
 import threading
+from array import array
 from contextlib import suppress
+from contextvars import ContextVar
 from pathlib import Path
 from shutil import rmtree
 from tempfile import TemporaryDirectory, mkdtemp
@@ -137,6 +139,47 @@ def test_a_spare_makes_the_temporary_folder_that_it_is_given(tmp_path):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="files are in no image")
 def test_a_spare_has_the_files_of_that_folder(tmp_path):
     assert Path(spares_scratch(tmp_path).name, "1").exists()
+
+
+def test_a_modules_array_or_context_variable_is_put_back():
+    def begin():
+        def step():
+            model.counts.append(len(model.counts))
+            model.count.set(model.count.get() + 1)
+            return model(0), model.counts.tolist(), model.count.get()
+
+        def hook(*_):
+            calls[0] += 1
+            return shared.item()
+
+        model, calls = nn.Identity(), array("i", [0])
+        model.counts, model.count = array("i"), ContextVar("count", default=0)
+        shared = np.frombuffer(calls, np.intc)
+        model.register_forward_hook(hook)
+        return step, saver_of(model)
+
+    step, saver = begin()
+    first, _, second, _ = save(saver), step(), save(saver), step()
+    load(saver, first)
+    assert step() == (1, [0], 1)
+    del step, saver
+    step, saver = begin()
+    load(saver, second)
+    assert step() == (2, [0, 1], 2)
+
+
+def test_context_variables_that_are_set_before_use_cost_nothing(steps):
+    """The module's has no default, and the one that a hook prints guards the epoch's data."""
+    model, epoch, seen = nn.Identity(), ContextVar("epoch", default=None), {}
+    model.lock = ContextVar("lock")
+    model.register_forward_hook(lambda *_: print(epoch.get()))
+    for step in steps({0: 0, 2: 1}, model=model):
+        with step:
+            model.lock.set(threading.Lock())
+            if epoch.get() != step.number // 2:
+                epoch.set(rows := step.number // 2)
+            seen[step.number] = rows
+    assert seen == {0: 0, 1: 0, 2: 1}
 
 
 class Noise:

@@ -20,6 +20,7 @@ import pickle
 import threading
 from collections import defaultdict, deque
 from collections.abc import Hashable, Iterable, Iterator, Mapping
+from contextvars import ContextVar
 from operator import is_
 from tempfile import TemporaryDirectory
 from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
@@ -161,7 +162,7 @@ class Contents:
                 self._given[path] = _Given(it, access, held)
             if isinstance(it, Tensor):
                 self._add_tensor(path, it)
-            if isinstance(it, threading.local):  # where a program keeps its files and connections
+            if isinstance(it, threading.local | ContextVar):  # these often hold files and the like
                 self.reached.add(id(it))
                 self._held_locals.add(id(it))
             self._fsdps |= training.tables_of_fsdp(it)

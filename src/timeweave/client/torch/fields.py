@@ -8,8 +8,10 @@ import random
 import sys
 import threading
 from argparse import Namespace
+from array import array
 from collections import ChainMap, UserDict, UserList, deque
 from collections.abc import Callable
+from contextvars import ContextVar
 from enum import Enum
 from functools import cache, partial
 from queue import Queue
@@ -218,6 +220,24 @@ def _write_array(it: np.ndarray, fields: Fields) -> None:
         it[...] = fields["state"]
 
 
+def _write_numbers(it: array[Any], data: bytes) -> None:
+    if data != it.tobytes():  # even an empty assignment fails while a tensor shares its memory
+        it[:] = array(it.typecode, data)
+
+
+def _read_context(it: ContextVar[Any]) -> Fields:
+    try:
+        return {"value": it.get()}
+    except LookupError:
+        return {}
+
+
+def _write_context(it: ContextVar[Any], fields: Fields) -> None:
+    """Only the token of its first assignment could unset it."""
+    if fields:
+        it.set(fields["value"])
+
+
 def _whole(get: Callable[[Any], Any], put: Callable[[Any, Any], object]) -> Access:
     return Access(lambda it: {"state": get(it)}, lambda it, fields: put(it, fields["state"]), "")
 
@@ -248,6 +268,8 @@ _BY_TYPE: list[tuple[Any, Access | None]] = [
     (Queue, Access(_read_queue, _write_queue, "[{!r}]")),
     ((set, WeakSet), Access(dict.fromkeys, _write_set, "")),
     (np.ndarray, Access(_read_array, _write_array, "")),
+    (array, _whole(array.tobytes, _write_numbers)),
+    (ContextVar, Access(_read_context, _write_context)),
     (torch.Generator, _whole(torch.Generator.get_state, torch.Generator.set_state)),
     (random.SystemRandom, None),
     (random.Random, _whole(random.Random.getstate, random.Random.setstate)),
