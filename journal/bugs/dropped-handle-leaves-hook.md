@@ -4,6 +4,6 @@
 
 **Cause.** A load puts the hook back, but not the loop's variable. A spare lacks the handle too. The manual says to keep it on a module.
 
-**Open.** Refusing a repeat that does not remove the hook again was not built: it would end jobs whose monitors only log, as [the opposite check](sampling-monitor-refused.md) does.
+**Open.** A try refused a repeat that does not remove the hook again. In one process the bug's test passed, but the same loop with a hook that only logs was refused too, as by [the opposite check](sampling-monitor-refused.md). Nor would it help a spare, which has seen no earlier try.
 
 **Test.** `test_a_hook_whose_handle_the_loop_has_dropped_is_removed_again` is expected to fail.

@@ -10,7 +10,9 @@
 
 **Not built.** Refusing as the hook is first added. Nothing shows then whether a flag or the step's number has decided.
 
-**Limits.** A try that fails after setting such a flag, and before adding its hook, shows nothing.
+**Limits.** A try that fails after setting such a flag, and before adding its hook, shows nothing: `test_a_failure_between_a_hidden_flag_and_its_hook_loses_no_hook` is expected to fail.
+
+**A failed try at that.** A failure cleared each true variable of a closure that the functions in its traceback had assigned. In one process that test passed. But such a flag may as well guard a change that no load undoes, and a scale that is halved once was halved twice, with no error.
 
 **Cost.** Such a program ends at that failure, even if its hook only logs. Each step walks the model's layers once more.
 

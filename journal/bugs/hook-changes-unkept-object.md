@@ -8,6 +8,8 @@
 
 **Not built.** Comparing them after each step. The loop's own use of a data set or a logger would be refused.
 
+**A failed try.** Data sets were searched deeply. With no fault, that refused one whose reader counts its reads, and it [was undone](filling-in-place-broke-ordinary-loops.md).
+
 **Limits.** A change that C code makes, or that lies deeper than the object's attributes and their dicts, is not seen.
 
 **Test.** `test_a_hook_may_not_depend_on_its_change_to_what_is_not_put_back` in `tests/torch_backend/test_repeats.py`.

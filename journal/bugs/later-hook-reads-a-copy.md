@@ -6,7 +6,7 @@
 
 **Open.** Filling the object again in place [was tried and undone](load-fills-programs-object-with-copies.md). It is fixed only for a trainer, of which the attributes that the hook names count. A spare finds its own by its class, or else by its first values.
 
-**Limits.** A spare still gets a copy of one of two objects that began alike.
+**Limits.** A spare still gets a copy of one of two objects that began alike. Telling them apart by the variables that lead to them was part of [a second try](filling-in-place-broke-ordinary-loops.md), which was undone too. Tried alone, it left `test_a_spare_binds_a_later_hook_to_the_right_twin` failing, since a plain object is copied even if it has a name.
 
 **Cost.** Three more searches of all objects as the loop begins.
 

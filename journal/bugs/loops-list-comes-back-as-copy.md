@@ -4,6 +4,6 @@ A model listed it as it worked on earlier fixes, and another showed it in one pr
 
 **Cause.** A load gives the hook's variable a new list.
 
-**Fix.** Open. None was tried.
+**Open.** A load unpickled into the objects of its process's last images. That gave wrong weights in ordinary loops, and [was undone](filling-in-place-broke-ordinary-loops.md).
 
 **Test.** `test_a_list_that_the_loop_made_for_a_hook_keeps_its_other_name`, which is expected to fail.

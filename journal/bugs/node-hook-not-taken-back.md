@@ -4,6 +4,6 @@ A model listed it as it worked on earlier fixes, and another showed it in one pr
 
 **Cause.** Such a hook is neither saved nor refused.
 
-**Fix.** Open. None was tried.
+**Open.** It was treated as [a global hook](global-hook-not-taken-back.md) was. That refused harmless global hooks, and [was undone](filling-in-place-broke-ordinary-loops.md) for both.
 
 **Test.** `test_a_hook_that_the_loop_adds_to_a_graphs_node_is_taken_back`, which is expected to fail.

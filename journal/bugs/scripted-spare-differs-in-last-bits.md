@@ -4,6 +4,11 @@ A model found it.
 
 **Cause.** TorchScript optimizes a function once it has run, and then differentiates it by other formulas. A spare's function has yet to run.
 
-**Fix.** Open. None was tried.
+**Open.** Two tries failed, in one process.
+
+- With `torch.jit.optimized_execution(False)` all passes agree, but from the second on they differ from those of a loop with no `Job`.
+- A spare first called each function once more, on copies of its tensors and of the generator. Two pure functions then gave the right bits. But one that counts in a list of tensors counted twice, and its gradients were wholly wrong. Copying more would not cover a function that calls back into Python.
+
+A survivor that repeats a function's first pass has the opposite trouble. Only a private call of PyTorch's makes the function cold again.
 
 **Test.** `test_a_spares_scripted_gradients_have_the_same_bits`, of which one case is expected to fail. It runs only on the pinned PyTorch, whose formulas it depends on.

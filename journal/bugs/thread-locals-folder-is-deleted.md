@@ -4,6 +4,14 @@
 
 **Cause.** All that can be pickled of a thread local is saved, so a load puts a copy in its place. The original is dropped, and its finalizer deletes the folder.
 
-**Open.** No fix was tried. For an installed package's object that owns such a folder, it came with [an earlier fix](thread-local-loses-packages-object.md). That stays, since without it such an object's data is wrong with no error. A bare `TemporaryDirectory` failed before it too.
+For an installed package's object that owns such a folder, it came with [an earlier fix](thread-local-loses-packages-object.md). A bare `TemporaryDirectory` failed before it too, as did one in a module's attribute or a hook's variable.
 
-**Test.** `test_a_temporary_folder_in_a_modules_thread_local_outlasts_a_load` in `tests/torch_backend/test_ordinary_loops.py` is expected to fail.
+**Fix.** `client/torch/folders.py` gives a survivor the original `TemporaryDirectory`, wherever the state holds it. A process that lacks it makes an empty folder of that name. The object that owns it is still put back.
+
+**Rejected.** Leaving the owner as each process has it, as a file is. Its counts would then be wrong with no error.
+
+**Limits.** No image has the folder's files, so a spare on another host lacks them. A subclass, or an owner with a finalizer of its own, still deletes its folder as a load drops it. In a thread local, 0.5.0 left all of these alone.
+
+**Cost.** A folder that a load has made is removed only by `cleanup()`.
+
+**Tests.** `test_a_temporary_folder_in_a_modules_thread_local_outlasts_a_load` and the three after it, in `tests/torch_backend/test_ordinary_loops.py`. Those of the limits are expected to fail.

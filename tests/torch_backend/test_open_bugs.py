@@ -40,7 +40,7 @@ def test_a_hooks_change_deep_inside_a_data_set_is_put_back():
     assert_repeats_or_is_refused(model, lambda: model(0))
 
 
-@still_open("its value is in no attribute, and it cannot be unset")
+@still_open("it is not followed, and cannot be unset")
 def test_a_hooks_context_variable_without_a_default_is_unset_again():
     def hook(*_):
         count.set(count.get(0) + 1)
