@@ -150,11 +150,10 @@ def test_a_modules_array_or_context_variable_is_put_back():
 
         def hook(*_):
             calls[0] += 1
-            return shared.item()
+            return calls[0]
 
         model, calls = nn.Identity(), array("i", [0])
         model.counts, model.count = array("i"), ContextVar("count", default=0)
-        shared = np.frombuffer(calls, np.intc)
         model.register_forward_hook(hook)
         return step, saver_of(model)
 
