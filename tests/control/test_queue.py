@@ -206,6 +206,27 @@ def test_a_solve_answers_a_submit_only_with_a_plan_for_the_present_topology():
     assert asked.answered and asked.plan is found
 
 
+@pytest.mark.parametrize("kind", ["rough", "fallback"])
+@pytest.mark.parametrize("requested", [False, True])
+def test_it_does_so_though_rates_have_changed_during_that_solve(kind, requested):
+    """They may change during every solve. With no submit, a switch would gain little."""
+    topology = Topology((Host("a"), Host("b")), (Link("a", "b", 1),))
+    old = Conditions("old", topology, Reach(np.arange(2), Hope.NONE), np.ones(2), np.ones(2))
+    links, begun = pack_by_link(np.ones(2)), replace(old, file="new").basis()
+    polished, quick = (
+        Facts(topology.wiring, links, "method", fallback, 1, 1, 1, packed_load=links)
+        for fallback in (False, kind == "fallback")
+    )
+    asked, now = need("a"), replace(old, file="new", factors=np.array([1, 0.1]))
+    asked.plan = held = Plan("v", asked.demand, old.basis(), polished, "a", 0, 0.0)
+    found = Plan("w", asked.demand, begun, quick, "a", 0, 1.0, rough=kind == "rough")
+    asked.observe(now, requested)
+    asked.note(found, begun)
+    asked.choose(now, [held, found], None)
+    assert asked.standing is Standing.OTHER_RATES
+    assert (asked.plan, asked.answered) == (found if requested else held, requested)
+
+
 def joint(job, size, priority=Priority.BLOCKED, since_s=0.0):
     made = need(job, priority, since_s=since_s)
     made.demand, made.joint = Demand("all-to-all", ("a", "b"), (1, 1), size + next(SIZES)), True

@@ -210,11 +210,14 @@ class Need:
             if is_held or fresh or standing <= Standing.OTHER_SHARE:
                 broken, fallback = standing is Standing.BROKEN, plan.facts.fallback
                 slow = standing is Standing.OTHER_RATES
+                # Rates may change during every solve, and a submit must still get its answer.
+                is_no_answer = slow and self.requested and not now.still_runs(plan)
                 # Among plans that are out of date anyway, a switch would gain little.
                 exact = self._made_for(plan.key, standing, now)
                 rank = (
                     broken,
                     slow,
+                    is_no_answer,
                     fallback,
                     standing,
                     not exact,
