@@ -17,7 +17,7 @@ from timeweave.model.workload import Workload
 from timeweave.model.workload_checks import check_workload
 from timeweave.plan import api
 from timeweave.remote.connection import Refused
-from timeweave.remote.messages import PlanKey
+from timeweave.remote.messages import LinkReport, PlanKey
 
 HOSTS = tuple(Host(f"h{n}") for n in range(3))
 LINE = Topology(HOSTS, (Link("h0", "h2", 100), Link("h1", "h2", 100)))
@@ -74,6 +74,16 @@ def test_a_job_that_needs_a_member_to_relay_keeps_it(service):
     apply(service, TRIANGLE)
     drain(service, "h2")
     apply(service, LINE)
+    assert relays(service, settled(service).version) == {"h2"}
+
+
+def test_an_undo_may_join_a_job_that_is_cut_off_through_its_drained_member(service):
+    apply(service, TRIANGLE)
+    service.submit("train", size=3 * SIZE)
+    for target in "h1:h2", "h2":
+        drain(service, target)
+    service.call("POST", "/v1/links", LinkReport(TRIANGLE.wiring, {4: 0.0, 5: 0.0}))  # h0:h1
+    drain(service, "h1:h2", undo=True)
     assert relays(service, settled(service).version) == {"h2"}
 
 

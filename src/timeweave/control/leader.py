@@ -162,7 +162,7 @@ class Leader:
         before = {field: getattr(cluster.settings, field) for field in change}
         cluster.change(**change)
         for (job, demand, silent), reach in zip(stakes, reaches, strict=True):
-            if reach_of(demand).worse_connected_than(reach):
+            if not request.undo and reach_of(demand).worse_connected_than(reach):
                 cluster.change(**before)
                 raise refusal(f"that would disconnect the hosts of the job {job!r}", silent)
         log.info("drain", extra={"target": request.target, "undo": request.undo})
