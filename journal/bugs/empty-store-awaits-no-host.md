@@ -13,3 +13,9 @@ While the store has seen fewer, grants wait for its other undrained hosts. A cou
 
 **Left.** The count misses a host whose first agent started after every host that is heard had fallen silent. [Two further gaps](count-of-hosts-ends-wait-early.md) are closed.
 A host that is drained, or not in the restored topology, is not waited for.
+
+**Waiting for every host: tried, and not taken.** Once a host had told of a lost history, grants waited for all undrained hosts, whatever the count. The test's third case, in which the host that knows was never counted, then passed.
+But `test_an_empty_store_waits_for_as_many_hosts_as_the_lost_one_had_seen` failed: with every agent back, good grants stayed out for the hosts that had never had one. That takes only a restore.
+
+**Why no count serves both.** The hosts that are heard fell silent before the other's first agent started. So they remember the same whether or not it ever did, and the lost store knows nothing.
+The controllers must wait for every host that may never have had an agent, or for none of them. The third case is expected to fail.

@@ -9,4 +9,7 @@ in words and in `may_lack_groups`. It exits with 0, since for a plain job it is 
 
 **Left.** The other groups are not returned, and are planned when they are first called. `test_nor_is_one_whose_other_group_was_also_submitted_alone` is expected to fail.
 
+**Given up, on real records.** A controller of 0.5.0 was given an all-gather, an all-to-all and a third workload. In another run the second submit had two groups: that all-to-all and the all-gather.
+Every row of the two stores was compared. Only dates and random tokens differed, and the dates were in the same order. So no upgrade can return the groups in one and the plain job in the other.
+
 **Test.** `test_a_version_whose_groups_were_not_listed_is_neither_refused_nor_called_whole` and the next.

@@ -108,13 +108,13 @@ def test_revoke_fails_if_only_the_store_has_it_and_any_command_repeats_its_note(
 class Revoked:
     """Of three hosts, those that are `told` know that bob is revoked. The store is then lost."""
 
-    def __init__(self, folder, told, has_backup=True):
+    def __init__(self, folder, told, has_backup=True, first=(0, 1, 2)):
         self.service = service = ScriptedService(folder)
         self.ann, self.bob = (service.state.grant(name, folder / name) for name in ("ann", "bob"))
         self.memories = [Witness() for _ in range(3)]
         bar_notes(service.state)
         with service.running():
-            self.beat(0, 1, 2)
+            self.beat(*first)
             assert admits(self.bob)
         backup = shutil.copytree(folder / "data", folder / "backup")
         with service.running():
@@ -254,20 +254,24 @@ def test_a_revocation_outlasts_a_snapshot_that_only_a_silent_host_could_tell_of(
 
 
 AS_A_RESTART = pytest.mark.xfail(reason="it looks like one", strict=True, raises=AssertionError)
+AS_NO_AGENT = pytest.mark.xfail(
+    reason="it looks like a host that never had an agent", strict=True, raises=AssertionError
+)
 
 
 @pytest.mark.parametrize(
-    "has_backup",
+    ("has_backup", "first"),
     [
-        pytest.param(False, id="host never seen"),
-        pytest.param(True, id="note rolled back", marks=AS_A_RESTART),
+        pytest.param(False, (0, 1, 2), id="host never seen"),
+        pytest.param(True, (0, 1, 2), id="note rolled back", marks=AS_A_RESTART),
+        pytest.param(False, (1, 2), id="host never counted", marks=AS_NO_AGENT),
     ],
 )
 def test_a_revocation_outlasts_the_loss_of_every_reason_to_wait_for_its_host(
-    tmp_path, short_hearing, monkeypatch, has_backup
+    tmp_path, short_hearing, monkeypatch, has_backup, first
 ):
     monkeypatch.setattr("timeweave.control.storage.origin.Origin.is_original", is_original)
-    lost = Revoked(tmp_path, [0], has_backup)
+    lost = Revoked(tmp_path, [0], has_backup, first)
     if has_backup:
         (lost.service.state.path / REVOCATIONS).rmdir()
     with lost.service.running():
