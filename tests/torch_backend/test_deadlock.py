@@ -26,7 +26,7 @@ def long_wait(monkeypatch, capfd):
     store = deadlock.dist.TCPStore("127.0.0.1", servers[0].port)
 
     class Runner:
-        kin, global_ranks, rank = (), (0, 1, 2), 1
+        kin, global_ranks, rank, at_end = (), (0, 1, 2), 1, []
 
         @property
         def blocked(self):

@@ -1,4 +1,4 @@
-"""A rank whose program has ended well exits with 0, whatever other threads were doing."""
+"""How a rank's groups and its process end, whatever other threads were doing."""
 
 import sys
 
@@ -30,7 +30,7 @@ dist.broadcast(pid, 0, pair)
 if rank:
     os.kill(pid.item(), signal.SIGSTOP)
     try:
-        dist.destroy_process_group()
+        dist.destroy_process_group(pair)
         time.sleep(1)
     finally:
         subprocess.Popen(["sh", "-c", f"sleep 1; kill -CONT {pid.item()}"])
@@ -74,3 +74,25 @@ start()
 )
 def test_no_thread_aborts_the_exit(bed, tmp_path, program):
     run(bed, tmp_path, [sys.executable, "-c", START + program], hosts=["b", "c"])
+
+
+# A rank that goes straight on to another launch must not find the last one's store.
+# With a second group, the watcher's only look finds rank 0 in a long wait.
+DESTROYED = """
+import socket
+deadlock.LOOK_S, rank = 1, start()
+for _ in range(int(sys.argv[1])):
+    dist.new_group()
+time.sleep(0.1 + 4 * rank)
+deadlock.LOOK_S = 60
+dist.barrier()
+dist.destroy_process_group()
+if rank == 0:
+    with socket.socket() as probe:
+        assert probe.connect_ex((os.environ["MASTER_ADDR"], int(os.environ["MASTER_PORT"])))
+"""
+
+
+@pytest.mark.parametrize("subgroups", [0, 1])
+def test_the_store_ends_with_the_last_group(bed, tmp_path, subgroups):
+    run(bed, tmp_path, [sys.executable, "-c", START + DESTROYED, subgroups], hosts=["b", "c"])

@@ -63,7 +63,8 @@ class Deadlocks:
 
     def __init__(self, world: Runner, store: dist.Store) -> None:
         self._kin, self._own = world.kin, world.global_ranks[world.rank]
-        self._store = dist.PrefixStore("stuck", store)
+        self._store: dist.Store | None = dist.PrefixStore("stuck", store)
+        world.at_end.append(self._let_go)
         self._thread = Watcher(self._watch, "timeweave-deadlocks")
         self._thread.start()
 
@@ -91,12 +92,32 @@ class Deadlocks:
                 counts |= each.group._pairs.last_calls()
         return counts
 
+    def _let_go(self) -> None:
+        """A store that outlived its groups would take in the next launch's ranks, then end."""
+        self._store = None
+
     def _look(self, runner: Runner, since_s: float) -> None:
+        """No variable holds the store during a pause."""
         entry = _entry(runner, self._counts())
         if not entry or _blocked_s(runner) != since_s or _has_ended(self._store):
             return
-        store, name = self._store, entry.group
-        store.set(str(self._own), msgspec.json.encode(entry))
+        self._note(entry.group, msgspec.json.encode(entry), 1)
+        has_read = False
+        while _blocked_s(runner) == since_s:
+            has_read = has_read or self._read(runner, entry.group)
+            self._thread.pause(LOOK_S)
+        self._note(entry.group, b"", -1)  # a later group may get the same name
+
+    def _note(self, name: str, text: bytes, change: int) -> None:
+        if store := self._store:
+            store.set(str(self._own), text)
+            for key in (name, "any")[::change]:
+                store.add(key, change)
+
+    def _read(self, runner: Runner, name: str) -> bool:
+        """That is slow, and needless while all wait in one group, as for a checkpoint."""
+        if not (store := self._store) or store.add("any", 0) <= store.add(name, 0):
+            return False
 
         @cache
         def entry_of(rank: int) -> Stuck | None:
@@ -104,20 +125,11 @@ class Deadlocks:
             text = store.get(key) if is_there else None
             return msgspec.json.decode(text, type=Stuck) if text else None
 
-        # Reading is slow, and needless while all wait in one group, as for a checkpoint.
-        for key in name, "any":
-            store.add(key, 1)
-        has_read = False
-        while _blocked_s(runner) == since_s:
-            if not has_read and (has_read := store.add("any", 0) > store.add(name, 0)):
-                _break(runner, ring_through(self._own, entry_of))
-            self._thread.pause(LOOK_S)
-        store.set(str(self._own), b"")  # a later group may get the same name
-        for key in "any", name:
-            store.add(key, -1)
+        _break(runner, ring_through(self._own, entry_of))
+        return True
 
 
-def _has_ended(store: dist.Store) -> bool:
+def _has_ended(store: dist.Store | None) -> bool:
     """As with rank 0's process. PyTorch prints a backtrace for each request that fails."""
     while isinstance(store, dist.PrefixStore):
         store = store.underlying_store

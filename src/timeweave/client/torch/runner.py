@@ -52,6 +52,7 @@ class Runner:
         """`ranks` has PyTorch's number for each of the group's; it indexes `global_ranks`."""
         self.global_ranks, self.pid = global_ranks, os.getpid()
         self.kin = {self: ""}  # the open process groups of its launch, each with its name
+        self.at_end: list[Callable[[], object]] = []  # for when the last of those is destroyed
         self.alarms = Alarms(self.kin, group)
         # The global rank of each of its launch's ids, for a loss that is passed on.
         self._launch = {it: global_ranks[n] for it, n in zip(group.members, ranks, strict=True)}
@@ -113,7 +114,7 @@ class Runner:
         names = [self._names[place] for place in places]
         runner = Runner(group, [numbers[member] for member in group.members], names, timeout)
         runner.kin, self.kin[runner] = self.kin, name
-        runner.alarms, runner._launch = self.alarms, self._launch
+        runner.alarms, runner._launch, runner.at_end = self.alarms, self._launch, self.at_end
         if not group._family.is_under_run:  # a `Job` aborts all of its groups
             self.alarms.start()
         return runner
@@ -276,6 +277,9 @@ class Runner:
             self.close()
 
         self.kin.pop(self, None)
+        if not self.kin and self.pid == os.getpid():
+            for action in self.at_end:
+                action()
         if self.pid != os.getpid():
             self.group.close()
         elif entering.is_inside_any():
