@@ -16,6 +16,7 @@ from timeweave.client.agent_socket import AgentSocket, NoAgent
 from timeweave.client.asking import Asker
 from timeweave.client.environment import Identity
 from timeweave.client.offspring import Offspring
+from timeweave.client.rejoining import Rejoining
 from timeweave.errors import (
     CollectiveError,
     OutcomeUnknown,
@@ -62,6 +63,7 @@ class Joiner:
         self.dead_agents: tuple[int, ...] = ()
         self.answer = Answer()  # the latest
         self.on_answer: Callable[[Answer], None] | None = None  # in `join`, which it may end
+        self.rejoining: Rejoining | None = None  # likewise
         self.crash_notice: Join | None = None  # of its agent, repeated in case the leader is new
         self.noted: tuple[int, ...] | None = ()  # the last `unused` that the controllers have
         self._identity, self._sign_ticket = identity, secrets.token_hex(6)
@@ -85,12 +87,14 @@ class Joiner:
             self._attempt = request.ticket, request.incarnation
         start_s, self._has_asked = time.monotonic(), True
         deadline = math.inf if stop else start_s + request.patience_s
+        try_s = request.patience_s + DECISION_S
         request = replace(request, process=f"{_PROCESS}.{os.getpid()}", protocol=ipc.PROTOCOL)
-        agent, self._agent, answer = self._agent, None, Answer()
+        agent, self._agent, answer, rejoining = self._agent, None, Answer(), self.rejoining
         self._away_until_s, self._silent_s = start_s + AWAY_S * request.resuming, math.inf
         try:
             while not answer.final and not (stop and stop()):
-                left_s = deadline - time.monotonic()
+                last_s = rejoining.last_s(try_s) if rejoining else math.inf
+                left_s = min(deadline, last_s) - time.monotonic()
                 if agent is None:
                     if refusal := self._wait_without_agent(request):
                         answer, self.waiting = refusal, refusal.waiting
@@ -128,6 +132,8 @@ class Joiner:
                 except Unavailable as error:
                     self.waiting = str(error)
                 else:
+                    if rejoining:
+                        rejoining.hear(answer, leaving)
                     if self.on_answer:
                         self.on_answer(answer)
                     if answer.membership:
@@ -149,6 +155,8 @@ class Joiner:
                 if welcome is None and not self._attempt[0]:
                     self._leave(agent, request)
                     agent = None
+            if rejoining and rejoining.is_over:  # earlier tries count too
+                start_s = min(start_s, rejoining.since_s)
             raise self._refusal(request, answer, time.monotonic() - start_s)
         except BaseException:
             if request.generation >= 0 and not stop and (self._attempt[0] or not answer.left_out):

@@ -48,6 +48,7 @@ from timeweave.client.recovery import (
     share_flag,
 )
 from timeweave.client.reformed import Reformed
+from timeweave.client.rejoining import Rejoining
 from timeweave.client.shards import Shards
 from timeweave.client.state import State
 from timeweave.errors import (
@@ -166,7 +167,8 @@ def enter(
     joiner.on_answer = idle.hear
     on_joiner(joiner)
     try:
-        admission = _persist(joiner, lambda: joiner.join(ask()), timeout_s, ask().generation >= 0)
+        was_member = ask().generation >= 0
+        admission = _persist(joiner, lambda: joiner.join(ask()), timeout_s, was_member, request.run)
     finally:
         joiner.close()
     group = Group(identity, replace(request, run=admission[1].run), admission)
@@ -253,11 +255,13 @@ def meet(group: Group, timeout_s: float) -> None:
         group.arrival_timeout_s = usual_s
 
 
-def _persist(joiner: Joiner, ask: Callable[[], T], timeout_s: float, has_launch: bool) -> T:
+def _persist(
+    joiner: Joiner, ask: Callable[[], T], timeout_s: float, was_member: bool, run: int = 0
+) -> T:
     """Ask until it is refused for good, or its launch has shown no life for `timeout_s`."""
-    due_s, told = time.monotonic() + timeout_s if has_launch else -inf, ""
+    rejoining, told = Rejoining(timeout_s, has_launch=was_member or run > 0), ""
     while True:
-        joiner.answer = Answer()
+        joiner.answer, joiner.rejoining = Answer(), rejoining
         try:
             return ask()
         except CollectiveError as error:
@@ -265,16 +269,13 @@ def _persist(joiner: Joiner, ask: Callable[[], T], timeout_s: float, has_launch:
                 raise JobEnded(str(error)) from None
             if joiner.answer.final and joiner.answer.waiting == NO_RECORD:
                 raise Forgotten(str(error)) from None
-            if joiner.answer.running or (joiner.answer.may_admit and due_s == -inf):
-                due_s = time.monotonic() + timeout_s
-            if (
-                joiner.answer.final
-                or isinstance(error, Deserted | Revoked)
-                or time.monotonic() > due_s
-            ):
+            rejoining.end_try()
+            if joiner.answer.final or isinstance(error, Deserted | Revoked) or rejoining.is_over:
                 raise
-            if has_launch and not joiner.answer.left_out and str(error) != told:
+            if was_member and not joiner.answer.left_out and str(error) != told:
                 log.warning("the job cannot go on yet: %s", told := str(error))
+        finally:
+            joiner.rejoining = None
         time.sleep(RETRY_S)
 
 
@@ -536,7 +537,7 @@ class Loop:
             return ask(discard=True)
 
         try:
-            outcome = _persist(group._joiner, reform, self._rejoin_timeout_s, has_launch=True)
+            outcome = _persist(group._joiner, reform, self._rejoin_timeout_s, was_member=True)
         except JobEnded:
             # Others may have seen this rank's digest agree with theirs, and have left.
             ended = group._joiner.answer.ended

@@ -31,6 +31,7 @@ from timeweave.client import (
     lookout,
     loop,
     pairs,
+    rejoining,
     resting,
     resuming,
     route,
@@ -51,7 +52,7 @@ from timeweave.remote.statedir import StateDir
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 CLIENT = agent_socket, bell, channel, joining, pairs, resuming, route, transfer, turns
-CLIENT += asking, idle, lookout, loop, resting, runs, standstill, stuck
+CLIENT += asking, idle, lookout, loop, rejoining, resting, runs, standstill, stuck
 SERVICE = attendance, deaths, door, presence, sightings, rendezvous
 ELECTION_S = 1.5
 

@@ -1,10 +1,13 @@
 """A spare waits for as long as its job may need it, and no longer."""
 
+import re
+
 import pytest
 
 from tests.client.simulation.sharded import Holder, Sharded, sharded, strike
 from timeweave import CollectiveError, StateError
 from timeweave.protocol.agree import limits
+from timeweave.remote.rendezvous import POLL_S
 
 
 def test_the_spares_of_a_job_that_ends_in_an_error_raise_soon():
@@ -128,3 +131,65 @@ def test_a_spares_wait_does_not_count_as_a_members_silence_in_a_restart(monkeypa
         job.run(3)
         job.make_steps(3)
     assert not failures
+
+
+def stranded(job, silent, restarted):
+    """Returns for how long each process that is left asks, once the last member has gone."""
+    strike(job, "freeze", silent)
+    strike(job, "kill", restarted, 1)
+    start_s, waits_s = job.kernel.now(), []
+    job.run(2)
+    left = [rank for rank in job.ranks if rank.host != silent]
+    for count in range(len(left)):
+        assert job.run(400, lambda count=count: sum(bool(rank.end) for rank in left) > count)
+        waits_s.append(job.kernel.now() - start_s)
+    assert all(isinstance(rank.end, CollectiveError) for rank in left)
+    return waits_s
+
+
+@pytest.mark.parametrize(("arrival_s", "rejoin_s"), [(30, 70), (30, 95), (100, 110)])
+def test_a_restart_beside_a_silent_member_raises_after_the_rejoin_timeout(
+    monkeypatch, arrival_s, rejoin_s
+):
+    monkeypatch.setattr("tests.client.simulation.sharded.ARRIVAL_TIMEOUT_S", arrival_s)
+    with sharded(hosts=2, parts=("own",), rejoin_timeout_s=rejoin_s) as job:
+        waits_s = stranded(job, "h0", "h1")
+        assert rejoin_s - 2 < min(waits_s) and max(waits_s) < rejoin_s + 12, waits_s
+        told = re.search(r"waited (\d+) s .* started again for rank 0$", str(job.ranks[1].end))
+        assert told and rejoin_s <= int(told[1]) <= rejoin_s + POLL_S + 1
+
+
+def test_a_spare_gets_its_whole_time_though_its_try_was_about_to_end(monkeypatch):
+    monkeypatch.setattr("tests.client.simulation.sharded.ARRIVAL_TIMEOUT_S", 60)
+    with sharded(hosts=2, parts=("own",), rejoin_timeout_s=50) as job:
+        job.run(100)
+        for host in job.present:
+            strike(job, "freeze", host, 45)
+        job.run(45)
+        job.make_steps(3)
+        assert not job.ranks[2].end
+
+
+@pytest.mark.parametrize("after_s", [0, 5, 10])
+def test_an_idle_host_stays_until_the_wait_for_a_silent_member_is_over(monkeypatch, after_s):
+    monkeypatch.setattr("tests.client.simulation.sharded.ARRIVAL_TIMEOUT_S", 30)
+    with sharded(hosts=2, parts=("own",), rejoin_timeout_s=70) as job:
+        strike(job, "drain", "h0", 10)
+        job.run(15)
+        strike(job, "freeze", "h2")
+        job.run(after_s)
+        strike(job, "kill", "h1", 1)
+        job.may_load = True
+        job.run(2)
+        job.make_steps(3, within_s=80)
+
+
+def test_a_spare_outlasts_a_pause_of_its_own_that_is_longer_than_the_rejoin_timeout(monkeypatch):
+    monkeypatch.setattr("tests.client.simulation.sharded.ARRIVAL_TIMEOUT_S", 30)
+    with sharded(hosts=2, parts=("own",), rejoin_timeout_s=20) as job:
+        job.run(40)
+        job.freeze([job.ranks[2]], 60)
+        job.run(65)
+        assert not job.ranks[2].end
+        strike(job, "kill", "h1")
+        job.make_steps(3, within_s=30)

@@ -12,7 +12,6 @@ from timeweave import CollectiveError, State, StateError
 from timeweave.client.agent_socket import NoAgent
 from timeweave.client.joining import Joiner
 
-UNANSWERED = still_open("only an answer shows that its launch lives", "within 30 s", NoAgent)
 UNREPEATED = still_open("it counts as a further run", "left a run.. by an exception", StateError)
 
 
@@ -21,7 +20,7 @@ def two_runs(job, state, run):
     run(state, job.compute, job.apply, 140)
 
 
-@pytest.mark.parametrize("step", [pytest.param(8, marks=UNANSWERED), 40])
+@pytest.mark.parametrize("step", [8, 40])
 def test_a_spare_outlasts_45_s_without_its_agent(step):
     with staged(4) as stage:
         (job := Job(stage, two_runs, arrival_timeout_s=30)).reach(step)

@@ -401,6 +401,11 @@ def _launch(
         if not (record and record.membership.members):
             others = ", or they show another launch id (TIMEWEAVE_LAUNCH_ID)" * (len(launches) > 1)
             return Wait(f"{name_ranks(blamed or missing)} of {size} did not connect{others}")
+        if arrivals and not is_running and all(map(record.may_admit, arrivals)):
+            return Wait(
+                "no member has come back, and timeweave.run can go on without one only if "
+                f"processes are started again for {name_ranks(blamed or missing)}"
+            )
         return Wait(
             f"generation {record.membership.generation - record.resumptions} formed without it. "
             "Only timeweave.run admits a replacement, which must show its launch's id "

@@ -252,7 +252,7 @@ class Meeting:
             anchor=None if join.resuming else self.muster.anchor,
             contact_s=outlook.contact_s,
             cut_off=outlook.cut_off,
-            running=self.is_running if may_admit else self.waiting.for_holder,
+            running=self.waiting.for_holder or (may_admit and self.is_running),
             resting=self.is_resting,
             is_opening=bool(record and record.is_opening) and not self.has_stepped,
             deserted=may_admit and self.is_deserted and bool(join.spares),
