@@ -2,10 +2,10 @@
 
 A model saw it in a simulation, and another found what it takes: the agent is lost before the spare has had an answer in a further `run`.
 
-**How it shows.** The spare raises `NoAgent` at the arrival timeout, though its launch lives. At other times it waits for `rejoin_timeout_s`. The members go on, with no spare.
+**How it showed.** The spare raised `NoAgent` at the arrival timeout, though its launch lived. At other times it waits for `rejoin_timeout_s`. The members went on, with no spare.
 
-**Cause.** `_persist` in `client/loop.py` tries again only once an answer has shown that the launch is running. Each `run` starts without that knowledge, and a spare with no agent asks nothing.
+**Cause.** `_persist` in `client/loop.py` tried again only once an answer had shown that the launch was running. Each `run` started without that knowledge, and a spare with no agent asks nothing.
 
-**Fix.** Open. None was tried.
+**Fix.** A process that asks for a further run has heard of its launch already, so its time begins with the call.
 
-**Test.** `test_a_spare_outlasts_45_s_without_its_agent`, of which one case is expected to fail.
+**Test.** `test_a_spare_outlasts_45_s_without_its_agent`.
