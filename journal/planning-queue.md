@@ -54,7 +54,7 @@ too long, and each is closed and has a test:
 A fifth is by design: while the planner is being compiled nothing is answered, and on a starved core that
 took over 100 s. Health says so, and the log now says when it ends.
 
-[Later searches](bugs/request-got-no-plan.md) found three more.
+[Later searches](bugs/request-got-no-plan.md) found four more.
 
 ## Fallbacks
 

@@ -23,7 +23,7 @@ Nothing shows that this was the cause.
 reported and polled as agents do, and three clients submitted, on a controller with two workers. Among 1,069 topologies, drains, link reports,
 collections, removals and kills of workers, all 9,885 calls got their plans within 5.4 s. All 3,078 submits were answered within 3 s, or told that a later request had overtaken them.
 
-**A fourth search** found that [changing rates could starve a submit](changing-rates-starve-a-submit.md), which is closed. Nothing shows that this was the cause either.
+**A fourth search** found that [changing rates could starve a submit](changing-rates-starve-a-submit.md) or [hide a refusal](changing-rates-hide-a-refusal.md). Both are closed, and nothing shows that either was the cause.
 It also ran about 200 random stories of groups, submits, drains, link reports and topologies on 16 hosts, with every collective, joint jobs, small buffers, and lines and rings of relays.
 After each, every request got a plan or an error.
 

@@ -227,6 +227,20 @@ def test_it_does_so_though_rates_have_changed_during_that_solve(kind, requested)
     assert (asked.plan, asked.answered) == (found if requested else held, requested)
 
 
+@pytest.mark.parametrize("connected", [False, True])
+def test_a_group_whose_hosts_are_not_joined_keeps_its_error_while_only_rates_change(connected):
+    """It claims every open link, so any report would have it solved again before it was told."""
+    topology = Topology((Host("a"), Host("b")), (Link("a", "b", 1),))
+    reach = Reach(np.arange(1), Hope.SILENT_HOSTS, connected)
+    before, asked = Conditions("file", topology, reach, np.ones(2), np.ones(2)), need("a")
+    asked.observe(before, requested=False)
+    asked.put_off("unreachable")
+    asked.observe(replace(before, factors=np.full(2, 0.5)), requested=False)
+    assert asked.error == ("" if connected else "unreachable")
+    asked.observe(replace(before, reach=replace(reach, claim=np.arange(2))), requested=False)
+    assert not asked.error
+
+
 def joint(job, size, priority=Priority.BLOCKED, since_s=0.0):
     made = need(job, priority, since_s=since_s)
     made.demand, made.joint = Demand("all-to-all", ("a", "b"), (1, 1), size + next(SIZES)), True

@@ -88,9 +88,10 @@ class Conditions:
 
     @cached_property
     def problem(self) -> int:
-        """Differs whenever the demand's own links do."""
+        """Differs whenever the demand's own links do. No rate can join hosts that are parted."""
         claim = self.reach.claim
-        return hash((self.file, claim.tobytes(), self.factors[claim].tobytes(), self.reach.spared))
+        rates = self.factors[claim].tobytes() if self.reach.connected else b""
+        return hash((self.file, claim.tobytes(), rates, self.reach.spared))
 
     def breaks(self, plan: Plan) -> bool:
         facts = plan.facts
