@@ -44,6 +44,8 @@ class Submits(Desk):
             return first
         else:
             receipt = first
+            if asked.groups and "@" not in first:
+                receipt = await self._migrated_tag(name, asked) or first
         tag, _, stamp = receipt.partition("@")
         request = Request(tag, submitted_at=float(stamp or 0))
         while True:
@@ -63,6 +65,15 @@ class Submits(Desk):
             if info.pending or all([await self._is_kept(it) for it in job.answer.versions]):
                 return change.conclude(info)
             self._ask_again(name, request)
+
+    async def _migrated_tag(self, name: str, asked: JobRequest) -> str:
+        """Release 0.5's receipt named only a first group. Empty if the job has changed since."""
+        company, catalog = await self._company(asked), self._catalog
+        job, wanted = catalog.jobs.get(name, Job()), catalog.wanted(name)
+        whole = wanted or job.answer
+        demands = wanted.demands if wanted else tuple(catalog.demands_in(job.answer))
+        is_same = (whole.shape, demands) == (company.shape, company.demands)
+        return job.latest.tag if is_same and not whole.copies else ""
 
     async def _store(self, name: str, asked: JobRequest, change: Change) -> str:
         self._versions.require_room()
