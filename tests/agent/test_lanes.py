@@ -6,9 +6,10 @@ import weakref
 from types import SimpleNamespace
 
 import msgspec
+import pytest
 
 from tests.client.ranks import star
-from timeweave.agent.lanes import Directory
+from timeweave.agent.lanes import Directory, unpack_lane
 from timeweave.protocol.site import Site
 from timeweave.pump.pump import Pump
 from timeweave.remote.messages import Cluster, Registration
@@ -42,6 +43,20 @@ def test_only_a_restarted_agents_old_port_loses_its_name():
     assert directory.host_of(old) == "h1"
     new = load(directory, 2, ports=(3, 4))
     assert (directory.host_of(old), directory.host_of(new)) == (None, "h1")
+
+
+def test_an_agent_that_a_restored_store_lacks_keeps_its_address_until_another_has_it():
+    directory = Directory(7000)
+    lane = load(directory, 2, ports=(1, 2))
+    assert load(directory, 2, ports=(1,)) == lane and directory.host_of(lane) == "h1"
+    assert unpack_lane(load(directory, 2, ports=(2,))).port == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like another restart")
+def test_so_does_one_that_it_lists_at_an_earlier_address():
+    directory = Directory(7000)
+    _, present, restored = (load(directory, 2, ports=(1, port)) for port in (2, 3, 2))
+    assert restored == present
 
 
 def test_an_idle_agent_keeps_no_more_than_two_wirings():

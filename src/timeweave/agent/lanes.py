@@ -11,7 +11,7 @@ from typing import NamedTuple
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
 from cachetools import LRUCache, cached
-from msgspec.structs import astuple
+from msgspec import structs
 from xxhash import xxh3_128_digest
 
 from timeweave.model.routes import Route
@@ -20,7 +20,7 @@ from timeweave.model.topology_file import decode_topology
 from timeweave.protocol.fabric import Fabric
 from timeweave.pump.pump import Lane
 from timeweave.remote.locations import Locations
-from timeweave.remote.messages import Cluster
+from timeweave.remote.messages import Cluster, Registration
 
 Place = tuple[str, int]  # an address and a port
 
@@ -49,7 +49,7 @@ def unpack_lane(lane: Lane) -> LaneParts:
 def _topology(text: bytes, slowdown: float) -> Topology:
     """Its links share their names and their equal numbers, which are most of its memory."""
     topology, same = decode_topology(text).slowed(slowdown), lru_cache(None, True)(lambda it: it)
-    links = tuple(Link(*map(same, astuple(link))) for link in topology.links)
+    links = tuple(Link(*map(same, structs.astuple(link))) for link in topology.links)
     return replace(topology, links=links)
 
 
@@ -73,6 +73,7 @@ class Directory:
         self._port = port
         self._hosts: dict[Lane, _Owner] = {}
         self._places: dict[str, Place] = {}
+        self._agents: dict[str, Registration] = {}  # the last that was heard of each host
         # Each lasts as long as the protocol keeps it.
         self._fabrics: WeakValueDictionary[str, Fabric] = WeakValueDictionary()
         self._bases: WeakKeyDictionary[Fabric, tuple[object, Locations]] = WeakKeyDictionary()
@@ -88,6 +89,11 @@ class Directory:
     def fabric(self, cluster: Cluster) -> Fabric:
         """The same object for as long as nothing that it depends on changes."""
         topology = _topology(bytes(cluster.topology), cluster.slowdown)
+        # A restored store may lack agents that are running, until they have registered again.
+        taken = {(it.address, it.port) for it in cluster.agents}
+        kept = (it for it in self._agents.values() if (it.address, it.port) not in taken)
+        self._agents = {it.host: it for it in (*kept, *cluster.agents)}
+        cluster = structs.replace(cluster, agents=list(self._agents.values()))
         places = self._places = {
             agent.host: (agent.address, agent.port) for agent in cluster.agents
         }
