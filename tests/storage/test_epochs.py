@@ -1,6 +1,7 @@
 """A store begins a new epoch if it may have lost commits, and only then."""
 
 import asyncio
+import errno
 import shutil
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from timeweave.control.storage.origin import Origin
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.control.storage.store import EPOCH_KEY
 from timeweave.errors import InputError, Unavailable
+from timeweave.remote.durable import write_durably
 from timeweave.remote.statedir import StateDir
 
 
@@ -120,6 +122,20 @@ def test_nor_does_it_take_one_that_an_earlier_release_wrote_last(tmp_path, relea
     with pytest.raises(InputError, match="another cluster"):
         asyncio.run(use())
     asyncio.run(use(adopt=True))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its note is of an earlier start")
+def test_a_start_with_the_clusters_folder_full_makes_no_restore_of_the_next(start, monkeypatch):
+    def unless_a_note(path, data):
+        if path.name == "origin-0":
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write_durably(path, data)
+
+    first = start()
+    with monkeypatch.context() as patch:
+        patch.setattr("timeweave.control.storage.origin.write_durably", unless_a_note)
+        start()
+    assert start() == first
 
 
 def test_only_a_note_of_another_data_folder_shows_that_one_was_replaced(start, tmp_path):
