@@ -19,6 +19,7 @@ from timeweave.client.arguments import (
 from timeweave.client.channel import Channel
 from timeweave.client.entry import tries_from_entry
 from timeweave.client.family import Family
+from timeweave.client.hazards import cause_of
 from timeweave.client.pending import Pending
 from timeweave.client.programs import Compiler
 from timeweave.errors import CollectiveError, InputError
@@ -127,8 +128,8 @@ class Calls:
         """For the group's own use: break it over a call that could not start."""
         channel = self._channel
         refused = isinstance(error, InputError)
-        cause = str(error) if isinstance(error, InputError | CollectiveError) else repr(error)
-        channel.abort(f"could not call {name}: {cause}")
+        why = str(error) if isinstance(error, InputError | CollectiveError) else repr(error)
+        channel.abort(f"could not call {name}: {why}", cause=cause_of(error))
         channel.failed_calls += 1
         channel.hazards.mark_refused(channel, outs, datas)
         if refused:

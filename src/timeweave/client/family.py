@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import sys
+from typing import TYPE_CHECKING
 
 from timeweave.client.descendants import Descendants
 from timeweave.client.errors_met import Errors
@@ -10,12 +11,16 @@ from timeweave.client.standstill import Standstill
 from timeweave.client.stuck import Waits
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 
+if TYPE_CHECKING:
+    from timeweave.client.group import Group
+
 
 class Family:
     def __init__(self) -> None:
         self.errors: Errors = {}  # that the program has seen
         self.descendants, self.standstill = Descendants(), Standstill()
         self.waits = Waits()
+        self.apart: set[Group] = set()  # the open subgroups that no parent lists
         self.handled_at_connect = sys.exception()  # which is therefore no reason for a reform
         self.has_aborted = False  # some group, and has begun no call since
         self.is_under_run = False  # so the program may not reform

@@ -726,6 +726,7 @@ class Group:
         """Wait for calls in flight, then leave this group and its subgroups."""
         self._closed = True
         _open_groups.discard(self)
+        self._family.apart.discard(self)
         self._pairs.close()
         is_asked = self.can_reform and not self._family.is_under_run  # which repeats whole steps
         if not self._has_bequeathed and is_asked and "/" in self._request.group:
@@ -766,8 +767,9 @@ class Group:
         self._channel.check_process()
         why, cause = self._channel.ledger.met.why_leaving
         if cause:
-            for each in self._channel, *self._channels_below():
-                each.agent.offer(ipc.LastWords(shorten(f"has left{why}"), cause))
+            for group in self, *self._family.apart.copy():
+                for each in group._channel, *group._channels_below():
+                    each.agent.offer(ipc.LastWords(shorten(f"has left{why}"), cause))
 
     def _abandon(self, reason: str, cause: Cause | None = None) -> Iterator[Channel]:
         """Yields those that it has begun to abort."""

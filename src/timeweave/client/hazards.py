@@ -12,7 +12,7 @@ import weakref
 from collections.abc import Iterator
 from functools import cache
 from operator import attrgetter
-from typing import TYPE_CHECKING, TypeAlias
+from typing import TYPE_CHECKING, TypeAlias, cast
 
 import numpy as np
 
@@ -22,6 +22,7 @@ from timeweave.client.remains import Remains
 from timeweave.client.spans import Spans
 from timeweave.client.withheld import Withheld
 from timeweave.errors import CollectiveError
+from timeweave.model.cause import Cause, Kind
 
 if TYPE_CHECKING:
     from timeweave.client.transfer import Transfer
@@ -44,6 +45,17 @@ class Uses:
         self.remains: dict[Remains, None] = {}  # of closed groups
         self.withheld: set[weakref.ref[Withheld]] = set()
         self.running_callbacks: set[object] = set()
+
+
+def cause_of(error: object) -> Cause | None:
+    """The fields to pass on, if it has any."""
+    if isinstance(error, CollectiveError) and error.kind != "other":
+        return Cause(cast(Kind, error.kind), error.ranks, error.hosts, error.links)
+    return None
+
+
+def _earlier_failed(failure: object, cause: Cause | None) -> CollectiveError:
+    return CollectiveError(f"{EARLIER_FAILED}: {failure}").with_fields(cause or Cause())
 
 
 def _conflicts(earlier: Use | Remains, outs: list[np.ndarray], datas: list[np.ndarray]) -> bool:
@@ -74,6 +86,7 @@ class Hazards:
         self._bygone.update(each for each in uses.calls.copy() if each.pending.outcome)
         self._bygone.update(each for each in uses.transfers.copy() if each.outcome)
         self._spared: dict[object, list[np.ndarray]] = {}  # the inputs of calls that never started
+        self._causes = weakref.WeakKeyDictionary[Remains, Cause | None]()  # of its own
 
     def enter(
         self, outs: list[np.ndarray], datas: list[np.ndarray], waits: bool = True
@@ -90,7 +103,7 @@ class Hazards:
             if remains not in self._bygone and _conflicts(remains, outs, datas):
                 uses.remains.pop(remains, None)
                 self._spared[None] = remains.outs + remains.datas
-                raise CollectiveError(f"{EARLIER_FAILED}: {remains.failure}")
+                raise _earlier_failed(remains.failure, self._causes.get(remains))
         near = self._near(outs, datas)
         for each in near if waits else _without_implied(near, earlier):
             pending = each.pending
@@ -98,12 +111,16 @@ class Hazards:
                 if waits:
                     pending.let_end()
                 if isinstance(outcome := pending.outcome, CollectiveError):
-                    raise CollectiveError(f"{EARLIER_FAILED}: {outcome}")
+                    raise _earlier_failed(outcome, self.cause_behind(each))
                 earlier += [] if outcome else [each]
         for reference in uses.withheld.copy():
             if (result := reference()) and overlap(result.outs, outs + datas):
                 result.forfeit()
         return earlier
+
+    def cause_behind(self, failed: Use) -> Cause | None:
+        """For a call on its buffer. Another connection's ids may be those of other ranks here."""
+        return cause_of(failed.pending.outcome) if failed.pending._hazards is self else None
 
     def _near(self, outs: list[np.ndarray], datas: list[np.ndarray]) -> list[Use]:
         uses, near = self._uses, list[Use](self.calls.copy())
@@ -156,7 +173,9 @@ class Hazards:
         for each in list[Use]([*calls, *self.forget_transfers(group)]):
             if keeps_remains and not each.pending.has_raised:
                 failure = str(each.pending.outcome or "its group was closed")
-                self._uses.remains[Remains(each.outs, each.datas, failure)] = None
+                remains = Remains(each.outs, each.datas, failure)
+                self._causes[remains] = self.cause_behind(each)
+                self._uses.remains[remains] = None
             if each.pending.outcome:
                 each.release()
 

@@ -45,7 +45,7 @@ from timeweave.client.channel import FORKED, Channel
 from timeweave.client.copying import copy
 from timeweave.client.descendants import Descendant
 from timeweave.client.errors_met import Way
-from timeweave.client.hazards import EARLIER_FAILED, Use
+from timeweave.client.hazards import EARLIER_FAILED, Use, cause_of
 from timeweave.client.joining import GREETING_S
 from timeweave.client.pending import Notifier, Receipt
 from timeweave.client.route import ABORTED, Failure, Route, like
@@ -169,14 +169,16 @@ class Pairs:
             return self.hazards.enter(outs, datas, waits=not outs)
         except CollectiveError as error:
             self._channel.failed_calls += 1
-            self.group.abort(f"could not call {'recv' if outs else 'send'}: {error}")
+            reason = f"could not call {'recv' if outs else 'send'}: {error}"
+            self.group._abort(reason, cause_of(error))
             raise
 
     def _hear_of_earlier(self, receive: Transfer, earlier: Use, ended: Notifier) -> None:
         if isinstance(ended.outcome, Receipt):
             self._hand_over(partial(self._release, receive, earlier))
         else:
-            failure = Failure(f"{EARLIER_FAILED}: {ended.outcome}")
+            cause = self.hazards.cause_behind(earlier)
+            failure = Failure(f"{EARLIER_FAILED}: {ended.outcome}", cause=cause)
             self._hand_over(partial(self._fail_if_open, receive, failure))
 
     def _release(self, receive: Transfer, earlier: Use) -> None:

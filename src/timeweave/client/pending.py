@@ -22,6 +22,7 @@ from timeweave.errors import CollectiveError, OutcomeUnknown, TimeweaveError
 if TYPE_CHECKING:
     from timeweave.client.channel import Channel
     from timeweave.client.family import Family
+    from timeweave.client.hazards import Hazards
 
 log = logging.getLogger(__name__)
 
@@ -93,9 +94,13 @@ class Notifier:
         raise NotImplementedError
 
     @property
+    def _hazards(self) -> Hazards:
+        raise NotImplementedError
+
+    @property
     def _running(self) -> set[object]:
         """The process's callbacks that have begun, and have yet to return."""
-        raise NotImplementedError
+        return self._hazards.running_callbacks
 
     def add_done_callback(self, callback: Callable[[Self], object]) -> None:
         """Run `callback` on the group's own thread when the call ends, or here if it has ended.
@@ -186,8 +191,8 @@ class Pending(Notifier):
         return self._channel._family
 
     @property
-    def _running(self) -> set[object]:
-        return self._channel.hazards.running_callbacks
+    def _hazards(self) -> Hazards:
+        return self._channel.hazards
 
     @property
     def step(self) -> float:

@@ -17,7 +17,7 @@ from timeweave.errors import CollectiveError, OutcomeUnknown
 
 if TYPE_CHECKING:
     from timeweave.client.group import Group
-    from timeweave.client.hazards import Use
+    from timeweave.client.hazards import Hazards, Use
     from timeweave.client.pairs import Pairs
     from timeweave.client.route import Failure
 
@@ -79,8 +79,8 @@ class Transfer(Notifier):
         return self._pairs.group._family
 
     @property
-    def _running(self) -> set[object]:
-        return self._pairs.hazards.running_callbacks
+    def _hazards(self) -> Hazards:
+        return self._pairs.hazards
 
     @property
     def delivered(self) -> bool:

@@ -16,6 +16,12 @@ def neighbours(group):
     return [group.subgroup([first, first + 1]) for first in firsts]
 
 
+def lose(stage, programs, rank, kind):
+    programs[rank].freeze() if kind == "silent" else programs[rank].die()
+    if kind == "dead":
+        stage.cluster.agents[f"h{rank}"].die()
+
+
 def there_and_back(group):
     data, rank = np.zeros(1), group.rank
     if rank:
@@ -71,9 +77,7 @@ def test_every_error_names_the_lost_host_within_30_s(shape, kind, reaction):
     with staged(SIZE) as stage:
         programs = stage.launch(work, range(SIZE), timeout_s=600)
         stage.kernel.run(3)
-        programs[3].freeze() if kind == "silent" else programs[3].die()
-        if kind == "dead":
-            stage.cluster.agents["h3"].die()
+        lose(stage, programs, 3, kind)
         assert stage.kernel.run(30, lambda: len(errors) == SIZE - 1), errors
         stage.kernel.run(1)
     assert {(each.kind, each.ranks, each.hosts) for each in errors} == {(kind, (3,), ("h3",))}
@@ -218,3 +222,66 @@ def test_a_rank_that_ends_abruptly_after_an_error_passes_on_the_lost_host():
         errors = stage.results(programs[:3], 30)
         assert all(error.hosts == ("h3",) or error.kind == "left" for error in errors)
         require(all(error.hosts == ("h3",) for error in errors), "some name only a healthy host")
+
+
+@pytest.mark.parametrize("kind", ["left", "dead", "silent"])
+def test_an_exit_passes_the_lost_host_on_to_groups_made_as_pytorch_makes_them(kind):
+    collectives = pytest.importorskip("timeweave.client.torch.collectives")
+
+    def work(group):
+        pairs = [collectives.subgroup_apart(group, [0, peer], "pair") for peer in (2, 1)]
+        try:
+            while all(each.barrier() for each in pairs if each):
+                stage.sleep(0.7)
+        finally:
+            if group.rank == 0:
+                group._say_why_leaving()
+                stage.cluster.world.after(0.05, programs[0].die)
+
+    with staged(3) as stage:
+        programs = stage.launch(work, range(3), timeout_s=600)
+        stage.kernel.run(3)
+        lose(stage, programs, 2, kind)
+        errors = stage.results(programs[:2], 30)
+    assert {(each.kind, each.ranks, each.hosts) for each in errors} == {(kind, (2,), ("h2",))}
+
+
+ON_THE_SAME_BUFFER = {
+    "call": lambda pair, data: pair.all_reduce(data, data),
+    "send": lambda pair, data: pair.recv(data, 0) if pair.rank else pair.send(data, 1),
+    "receive": lambda pair, data: pair.recv(data, 1 - pair.rank),
+    "dispatch": lambda pair, data: pair.dispatch(data, np.zeros((1, 1), int), num_experts=2),
+}
+
+
+@pytest.mark.parametrize("earlier", ["open", "failed", "closed"])
+@pytest.mark.parametrize("kind", ["left", "dead", "silent"])
+@pytest.mark.parametrize("later", ON_THE_SAME_BUFFER)
+def test_a_call_on_a_failed_calls_buffer_names_the_lost_host(later, kind, earlier):
+    def work(group):
+        first, second = group.subgroup([0, 2]), group.subgroup([0, 1])
+        for each in filter(None, (first, second)):
+            each.barrier()
+        data = np.ones((1, 8), np.float32)
+        if group.rank == 2:
+            stage.sleep(600)
+        elif group.rank == 0:
+            pending = first.start.all_reduce(data, data)
+            if earlier != "open":
+                pending.join()
+            if earlier == "closed":
+                first.close()
+        with pytest.raises(CollectiveError) as caught:
+            ON_THE_SAME_BUFFER[later](second, data)
+        errors.append(caught.value)
+        stage.sleep(5)
+        return group.reform().members
+
+    errors = []
+    with staged(3) as stage:
+        programs = stage.launch(work, range(3), timeout_s=600)
+        stage.kernel.run(3)
+        lose(stage, programs, 2, kind)
+        assert stage.kernel.run(30, lambda: len(errors) == 2), errors
+        assert stage.results(programs[:2]) == [(0, 1)] * 2
+    assert {(each.kind, each.ranks, each.hosts) for each in errors} == {(kind, (2,), ("h2",))}

@@ -202,6 +202,7 @@ def subgroup_apart(
     """One that `group` neither waits for nor closes, when it is closed itself."""
     subgroup = group.subgroup(places, name, timeout_s, priority=priority)
     if subgroup:
+        group._family.apart.add(subgroup)
         with contextlib.suppress(ValueError):  # another thread was opening a route
             group._subgroups.remove(subgroup)
     return subgroup
