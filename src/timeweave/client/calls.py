@@ -110,7 +110,7 @@ class Calls:
                 outs = per_rank("out", out, count)
                 datas = per_rank("data", data, count)
             channel.check()
-            channel.hazards.enter(outs, datas)
+            channel.hazards.enter(channel, outs, datas)
             channel.wait_for_room()
             operation = channel.programs.apply(kind, outs, datas, options, self.label)
             pending = channel.submit(operation, self._awaited)

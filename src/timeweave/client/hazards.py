@@ -23,6 +23,7 @@ from timeweave.client.spans import Spans
 from timeweave.client.withheld import Withheld
 from timeweave.errors import CollectiveError
 from timeweave.model.cause import Cause, Kind
+from timeweave.remote.rendezvous import without_numbers
 
 if TYPE_CHECKING:
     from timeweave.client.transfer import Transfer
@@ -54,7 +55,7 @@ def cause_of(error: object) -> Cause | None:
     return None
 
 
-def _earlier_failed(failure: object, cause: Cause | None) -> CollectiveError:
+def _earlier_failed(failure: str, cause: Cause | None) -> CollectiveError:
     return CollectiveError(f"{EARLIER_FAILED}: {failure}").with_fields(cause or Cause())
 
 
@@ -89,7 +90,7 @@ class Hazards:
         self._causes = weakref.WeakKeyDictionary[Remains, Cause | None]()  # of its own
 
     def enter(
-        self, outs: list[np.ndarray], datas: list[np.ndarray], waits: bool = True
+        self, group: object, outs: list[np.ndarray], datas: list[np.ndarray], waits: bool = True
     ) -> list[Use]:
         """Let calls end if they write what a new one uses, or read what it writes.
 
@@ -103,7 +104,7 @@ class Hazards:
             if remains not in self._bygone and _conflicts(remains, outs, datas):
                 uses.remains.pop(remains, None)
                 self._spared[None] = remains.outs + remains.datas
-                raise _earlier_failed(remains.failure, self._causes.get(remains))
+                raise _earlier_failed(without_numbers(remains.failure), self._causes.get(remains))
         near = self._near(outs, datas)
         for each in near if waits else _without_implied(near, earlier):
             pending = each.pending
@@ -111,16 +112,23 @@ class Hazards:
                 if waits:
                     pending.let_end()
                 if isinstance(outcome := pending.outcome, CollectiveError):
-                    raise _earlier_failed(outcome, self.cause_behind(each))
+                    raise self.error_behind(each, group)
                 earlier += [] if outcome else [each]
         for reference in uses.withheld.copy():
             if (result := reference()) and overlap(result.outs, outs + datas):
                 result.forfeit()
         return earlier
 
-    def cause_behind(self, failed: Use) -> Cause | None:
-        """For a call on its buffer. Another connection's ids may be those of other ranks here."""
-        return cause_of(failed.pending.outcome) if failed.pending._hazards is self else None
+    def error_behind(self, failed: Use, group: object) -> CollectiveError:
+        """For a call on its buffer, in a group that may number the ranks differently."""
+        text = str(failed.pending.outcome)
+        text = text if failed.pending._channel is group else without_numbers(text)
+        return _earlier_failed(text, self._cause_behind(failed))
+
+    def _cause_behind(self, failed: Use) -> Cause | None:
+        """Another connection's ids may be those of other ranks here."""
+        pending = failed.pending
+        return cause_of(pending.outcome) if pending._channel.hazards is self else None
 
     def _near(self, outs: list[np.ndarray], datas: list[np.ndarray]) -> list[Use]:
         uses, near = self._uses, list[Use](self.calls.copy())
@@ -174,7 +182,7 @@ class Hazards:
             if keeps_remains and not each.pending.has_raised:
                 failure = str(each.pending.outcome or "its group was closed")
                 remains = Remains(each.outs, each.datas, failure)
-                self._causes[remains] = self.cause_behind(each)
+                self._causes[remains] = self._cause_behind(each)
                 self._uses.remains[remains] = None
             if each.pending.outcome:
                 each.release()

@@ -45,7 +45,7 @@ from timeweave.client.channel import FORKED, Channel
 from timeweave.client.copying import copy
 from timeweave.client.descendants import Descendant
 from timeweave.client.errors_met import Way
-from timeweave.client.hazards import EARLIER_FAILED, Use, cause_of
+from timeweave.client.hazards import Use, cause_of
 from timeweave.client.joining import GREETING_S
 from timeweave.client.pending import Notifier, Receipt
 from timeweave.client.route import ABORTED, Failure, Route, like
@@ -166,7 +166,7 @@ class Pairs:
     def _follow_earlier(self, outs: list[np.ndarray], datas: list[np.ndarray]) -> list[Use]:
         """A send waits here, as a collective does. Returns those that a receive is behind."""
         try:
-            return self.hazards.enter(outs, datas, waits=not outs)
+            return self.hazards.enter(self._channel, outs, datas, waits=not outs)
         except CollectiveError as error:
             self._channel.failed_calls += 1
             reason = f"could not call {'recv' if outs else 'send'}: {error}"
@@ -177,8 +177,8 @@ class Pairs:
         if isinstance(ended.outcome, Receipt):
             self._hand_over(partial(self._release, receive, earlier))
         else:
-            cause = self.hazards.cause_behind(earlier)
-            failure = Failure(f"{EARLIER_FAILED}: {ended.outcome}", cause=cause)
+            error = self.hazards.error_behind(earlier, self._channel)
+            failure = Failure(str(error), cause=cause_of(error))
             self._hand_over(partial(self._fail_if_open, receive, failure))
 
     def _release(self, receive: Transfer, earlier: Use) -> None:

@@ -22,7 +22,6 @@ from timeweave.errors import CollectiveError, OutcomeUnknown, TimeweaveError
 if TYPE_CHECKING:
     from timeweave.client.channel import Channel
     from timeweave.client.family import Family
-    from timeweave.client.hazards import Hazards
 
 log = logging.getLogger(__name__)
 
@@ -94,13 +93,9 @@ class Notifier:
         raise NotImplementedError
 
     @property
-    def _hazards(self) -> Hazards:
-        raise NotImplementedError
-
-    @property
     def _running(self) -> set[object]:
         """The process's callbacks that have begun, and have yet to return."""
-        return self._hazards.running_callbacks
+        raise NotImplementedError
 
     def add_done_callback(self, callback: Callable[[Self], object]) -> None:
         """Run `callback` on the group's own thread when the call ends, or here if it has ended.
@@ -191,8 +186,8 @@ class Pending(Notifier):
         return self._channel._family
 
     @property
-    def _hazards(self) -> Hazards:
-        return self._channel.hazards
+    def _running(self) -> set[object]:
+        return self._channel.hazards.running_callbacks
 
     @property
     def step(self) -> float:

@@ -16,8 +16,9 @@ from timeweave.client.pending import Notifier, Receipt
 from timeweave.errors import CollectiveError, OutcomeUnknown
 
 if TYPE_CHECKING:
+    from timeweave.client.channel import Channel
     from timeweave.client.group import Group
-    from timeweave.client.hazards import Hazards, Use
+    from timeweave.client.hazards import Use
     from timeweave.client.pairs import Pairs
     from timeweave.client.route import Failure
 
@@ -75,12 +76,16 @@ class Transfer(Notifier):
         return self
 
     @property
+    def _channel(self) -> Channel:
+        return self._pairs._channel
+
+    @property
     def _family(self) -> Family:
         return self._pairs.group._family
 
     @property
-    def _hazards(self) -> Hazards:
-        return self._pairs.hazards
+    def _running(self) -> set[object]:
+        return self._pairs.hazards.running_callbacks
 
     @property
     def delivered(self) -> bool:

@@ -285,3 +285,4 @@ def test_a_call_on_a_failed_calls_buffer_names_the_lost_host(later, kind, earlie
         assert stage.kernel.run(30, lambda: len(errors) == 2), errors
         assert stage.results(programs[:2]) == [(0, 1)] * 2
     assert {(each.kind, each.ranks, each.hosts) for each in errors} == {(kind, (2,), ("h2",))}
+    assert not any("rank 1" in str(each) for each in errors)  # the lost one's number in `first`

@@ -106,7 +106,8 @@ def guarded(calls: Calls, name: str, given: Sequence[Any], call: Callable[[], An
     """Whatever stops this rank between two steps breaks the group, as it does in a step."""
     lists = (each if isinstance(each, list | tuple) else [each] for each in given)
     try:
-        calls._channel.hazards.enter([], [it for it in chain(*lists) if isinstance(it, np.ndarray)])
+        arrays = [it for it in chain(*lists) if isinstance(it, np.ndarray)]
+        calls._channel.hazards.enter(calls._channel, [], arrays)
     except BaseException as error:
         calls.refuse(name, error, [], [])
     try:
