@@ -286,3 +286,26 @@ def test_a_call_on_a_failed_calls_buffer_names_the_lost_host(later, kind, earlie
         assert stage.results(programs[:2]) == [(0, 1)] * 2
     assert {(each.kind, each.ranks, each.hosts) for each in errors} == {(kind, (2,), ("h2",))}
     assert not any("rank 1" in str(each) for each in errors)  # the lost one's number in `first`
+
+
+@pytest.mark.parametrize(
+    "source",
+    [0, pytest.param(None, marks=still_open("a reform looks like a close", "^left out"))],
+)
+def test_a_reform_leaves_out_no_rank_that_waits_in_a_receive(source):
+    def work(group):
+        subgroup = group.subgroup(range(3))
+        group.barrier()
+        if group.rank == 1:
+            subgroup.abort()
+        stage.sleep(0 if subgroup else 1)
+        with pytest.raises(CollectiveError):
+            subgroup.barrier() if subgroup else group.recv(np.zeros(1), source)
+        if subgroup:
+            subgroup.close()
+        return group.reform()
+
+    with staged(6) as stage:
+        results = stage.results(stage.launch(work, range(6), timeout_s=30))
+        sizes = [len(each.members) for each in results[:3]]
+        require(sizes == [6] * 3, f"left out: the reforms ended with {sizes} members")
