@@ -327,6 +327,11 @@ class Keeper(ABC):
             raise self._loss("not every rank has a checkpoint of the same step")
         elif are_founders.all() and are_enough(are_untorn) and (is_full or not is_start):
             step, holds = state.step, not state.is_torn
+        elif are_founders.all() and not (are_enough(are_untorn) or restore):
+            raise self._loss(
+                "the State that run() was given may be half written, as after a copy in apply() "
+                "or an error in restore(): use a new State, or a copy made in compute()"
+            )
         elif state.sections and group._request.run and self.floor == NOT_HELD:
             raise self._loss(
                 "a new sharded State needs every rank on the process that it was launched as"

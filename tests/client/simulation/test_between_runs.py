@@ -1,6 +1,8 @@
 """What a program does between two runs, and what befalls it there, is never silently lost."""
 
+import pickle
 from contextlib import suppress
+from copy import deepcopy
 from functools import partial
 
 import numpy as np
@@ -644,3 +646,25 @@ def test_a_checkpoint_from_after_a_change_counts_until_the_next_change(last_rate
 
     with staged(2) as stage:
         assert Saving(stage, program).outcome(12) == {outcome}
+
+
+@pytest.mark.parametrize("way", ["deepcopy", "pickle", "restore"])
+def test_a_state_that_may_be_half_written_is_refused_as_such(way):
+    def program(job, state, run):
+        def apply(state, _):
+            job.apply(state, _)
+            is_pickled = way == "pickle"
+            states.append(pickle.loads(pickle.dumps(state)) if is_pickled else deepcopy(state))
+
+        def restore(state):
+            state["own"] = 7
+            raise FileNotFoundError
+
+        states = [state]
+        with suppress(FileNotFoundError):
+            run(state, job.compute, apply, 2, restore=restore if way == "restore" else None)
+        run(states[-1], job.compute, job.apply, 5)
+
+    with staged(2) as stage:
+        for end in Job(stage, program, 2, spares=0).ends():
+            assert isinstance(end, StateError) and "may be half written" in str(end)

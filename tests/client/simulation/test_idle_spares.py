@@ -193,3 +193,13 @@ def test_a_spare_outlasts_a_pause_of_its_own_that_is_longer_than_the_rejoin_time
         assert not job.ranks[2].end
         strike(job, "kill", "h1")
         job.make_steps(3, within_s=30)
+
+
+@pytest.mark.parametrize("kind", ["freeze", "kill"])
+def test_a_spare_whose_members_stay_away_is_not_asked_for_its_launchs_id(monkeypatch, kind):
+    monkeypatch.setattr("tests.client.simulation.sharded.ARRIVAL_TIMEOUT_S", 30)
+    with sharded(hosts=2, parts=("own",), rejoin_timeout_s=40) as job:
+        for host in job.present:
+            strike(job, kind, host)
+        assert job.run(400, lambda: job.ranks[2].end)
+        assert str(job.ranks[2].end).endswith("no member of its job has come to give it a rank")

@@ -14,6 +14,7 @@ from tests.client.simulation.sharded import sharded, strike
 from tests.client.simulation.test_between_runs import Job, Saving, changing
 from timeweave import CollectiveError, JobEnded, State, StateError
 from timeweave.client import loop
+from timeweave.client.idle import Deserted
 
 
 def still_open(reason, raises=AssertionError):
@@ -203,3 +204,44 @@ def test_a_drain_moves_a_job_of_one_host_whose_processes_keep_their_ranks(monkey
         strike(job, "drain", "h0")
         if not job.run(30, lambda: job.present == ("h1",)):
             raise Unmoved
+
+
+@still_open("the first run is offered a checkpoint that is past its end", StateError)
+def test_a_new_launch_of_several_runs_resumes_from_a_later_runs_checkpoint():
+    def restore(state):
+        state["own"] = 112
+        return 12
+
+    def program(job, state, run):
+        for steps in 5, 10, 15:
+            run(state, job.compute, job.apply, steps, restore=restore)
+
+    with staged(2) as stage:
+        job = Job(stage, program, 2, spares=0)
+        assert job.shards(refusal="at step 12, but this rank stops at 5") == [115] * 2
+
+
+@still_open("a StateError does not end the run, so the new State is a newcomer's", StateError)
+def test_a_new_state_may_be_run_after_a_state_error_on_every_rank():
+    def program(job, state, run):
+        with pytest.raises(StateError, match="differs"):
+            run(State({"rate": np.array([next(rates)])}), job.compute, nothing, 5)
+        run(state, job.compute, job.apply, 5)
+
+    with staged(2) as stage:
+        rates, job = iter([1, 2]), Job(stage, program, 2, spares=0)
+        assert job.shards(refusal="the ranks that are left lack") == [5] * 2
+
+
+@still_open("the members do not tell that their programs went on to end well", Deserted)
+def test_a_spare_ends_well_if_the_members_catch_the_exception_of_their_last_run():
+    def program(job, state, run):
+        with suppress(LookupError):
+            run(state, job.converge, job.apply)
+
+    with staged(3) as stage:
+        *members, spare = Job(stage, program, 3).ends()
+        assert members == [(0, 5), (1, 5)]
+        if isinstance(spare, Deserted):
+            raise spare
+        assert isinstance(spare, JobEnded | tuple)

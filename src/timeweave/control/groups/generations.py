@@ -235,6 +235,7 @@ class Wait:
     missing: frozenset[int] = frozenset()  # the ranks that a resumption lacks
     hosts: frozenset[str] = frozenset()  # theirs
     for_holder: bool = False  # of the state, so the members should not give up
+    own_reason: str = ""  # in place of `reason`, for a process that the launch may admit
 
 
 def _share(membership: Membership, present: set[int]) -> float:
@@ -409,7 +410,8 @@ def _launch(
         return Wait(
             f"generation {record.membership.generation - record.resumptions} formed without it. "
             "Only timeweave.run admits a replacement, which must show its launch's id "
-            "(TIMEWEAVE_LAUNCH_ID)"
+            "(TIMEWEAVE_LAUNCH_ID)",
+            own_reason="no member of its job has come to give it a rank",
         )
     launch_id = launch_id or draw_launch_id(arrivals[0].group)
     if record is None:

@@ -239,7 +239,7 @@ class Meeting:
         may_admit = bool(record and record.may_admit(join))
         answer = Answer(
             settled_step=self._settled_step(join),
-            waiting=refusal or self.waiting.reason,
+            waiting=refusal or (may_admit and self.waiting.own_reason) or self.waiting.reason,
             left_out=self.has_left_out(join),
             final=bool(refusal),
             in_doubt=self.waiting.in_doubt and refusal == self.waiting.reason,
