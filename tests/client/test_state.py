@@ -1,5 +1,8 @@
 """`State`, and the arguments of `run` that are refused before it connects."""
 
+import pickle
+from copy import deepcopy
+
 import ml_dtypes
 import numpy as np
 import pytest
@@ -80,3 +83,18 @@ def test_a_checkpoint_that_does_not_fit_its_part_is_refused(value):
     assert not state["part"].any()
     state["part"] = np.ones(3, int)  # elsewhere, it is numpy's assignment
     assert state["part"].all()
+
+
+@pytest.mark.parametrize("protocol", [None, 4, 5], ids=["deepcopy", "pickle 4", "pickle 5"])
+@pytest.mark.parametrize("memory", ["a tensor's", "its own"])
+def test_compute_is_shown_the_present_values_of_a_copied_state(memory, protocol):
+    maker = np if memory == "its own" else pytest.importorskip("torch")
+    array = np.asarray(maker.zeros(1000))
+    first = State({"w": array})
+    state = pickle.loads(pickle.dumps(first, protocol)) if protocol else deepcopy(first)
+    for step in range(3):
+        state.lock()
+        assert (state["w"] == step).all() and not state["w"].flags.writeable
+        state.unlock()
+        state["w"] += 1
+    assert not array.any()

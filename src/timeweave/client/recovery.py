@@ -330,7 +330,7 @@ class Keeper(ABC):
         elif are_founders.all() and not (are_enough(are_untorn) or restore):
             raise self._loss(
                 "the State that run() was given may be half written, as after a copy in apply() "
-                "or an error in restore(): use a new State, or a copy made in compute()"
+                "or an error in restore(): use a new State"
             )
         elif state.sections and group._request.run and self.floor == NOT_HELD:
             raise self._loss(

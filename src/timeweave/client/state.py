@@ -34,6 +34,14 @@ def _value_mask(dtype: np.dtype) -> np.ndarray:
     return mask
 
 
+def _lockable(array: np.ndarray) -> np.ndarray:
+    try:
+        array.flags.writeable = True
+    except ValueError:  # numpy would never unlock it again, as with a tensor's memory
+        return array.view()
+    return array
+
+
 class Part:
     """One array of the state. It has a number only while it is whole."""
 
@@ -54,11 +62,11 @@ class Part:
         self.compared = NOT_HELD, -1  # its number and digest, as the ranks last compared them
         mask = _value_mask(array.dtype)
         self._mask = None if mask.all() else mask
-        self.locked = array  # what `compute` is shown, and made read-only meanwhile
-        try:
-            array.flags.writeable = True
-        except ValueError:  # numpy would never unlock it again, as with a tensor's memory
-            self.locked = array.view()
+        self.locked = _lockable(array)  # what `compute` is shown, and made read-only meanwhile
+
+    def __setstate__(self, fields: dict[str, Any]) -> None:
+        """A copy of a view would not follow the copy of its array."""
+        vars(self).update(fields, locked=_lockable(fields["array"]))
 
     @property
     def layout(self) -> str:
