@@ -6,6 +6,8 @@ It is about the calls whose errors the program has met (see `errors_met`). If it
 2. Otherwise the program may mean any call whose end it has not seen, or no call. All must agree.
 3. "No call" is false after the program's own exception or abort, which has kept it from its next
    call. In a planned reform it is true, but if another rank has lost a call it could be either.
+
+An error that the program may have done with stands beside these, and never in their place.
 """
 
 from __future__ import annotations
@@ -36,13 +38,23 @@ class Meant(NamedTuple):
     def find(cls, books: Sequence[tuple[Ledger, Pairs]], gave_up: bool) -> Meant:
         """`books` are the group's, and then its subgroups'."""
         met = books[0][0].met
-        if entries := met.in_question():
-            is_stale = all(each.is_past for each in entries) or (gave_up and met.is_answered)
-            return cls(entries, is_stale, gave_up)
-        if awaited := [Entry(it, it.awaited) for it, _ in books if it.awaited > it.seen]:
+        entries = met.in_question()
+        is_past = all(each.is_past for each in entries)
+        if not (is_past or met.is_answered):
+            return cls(entries, False, gave_up)
+
+        def is_news(other: Entry) -> bool:
+            """Not a call that was lost with one of those errors."""
+            return other.verdict is not False or all(it.book is not other.book for it in entries)
+
+        waits = (Entry(it, it.awaited) for it, _ in books if it.awaited > it.seen)
+        awaited = list(filter(is_news, waits))
+        if not entries and awaited:
             return cls(awaited, gave_up=True)
-        unseen = [Entry(it, number) for both in books for it in both for number in it.unseen()]
-        return cls(unseen, True, gave_up)
+        if not (is_past or gave_up):
+            return cls(entries + awaited)
+        unseen = (Entry(it, number) for both in books for it in both for number in it.unseen())
+        return cls([*entries, *(awaited or filter(is_news, unseen))], True, gave_up)
 
     @property
     def has_lost_a_call(self) -> bool:

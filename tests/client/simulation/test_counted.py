@@ -311,6 +311,30 @@ def test_a_call_that_succeeds_after_the_programs_exception_is_not_denied(waited)
         assert stage.results(stage.launch(work, range(2))) == [waited or "unknown", False]
 
 
+@pytest.mark.parametrize("waited", [True, False])
+@pytest.mark.parametrize("old_error", ["left behind", "answered"])
+def test_nor_does_an_old_error_in_a_subgroup_hide_that_call(old_error, waited):
+    def work(group):
+        part = group.subgroup(range(2))
+        is_early = old_error == "answered" and group.rank == 0
+        pending = group.start.barrier() if is_early else None
+        part.abort() if group.rank else error_of(part.barrier)
+        part.reform() if old_error == "answered" else part.close()
+        if group.rank:
+            stage.sleep(3)
+            group.barrier()
+        else:
+            pending = pending or group.start.barrier()
+            assert not (waited and pending.join(1))
+        stage.sleep(6)
+        if not (is_early and waited):
+            group.abort()
+        return verdict(group.reform())
+
+    with staged(2) as stage:
+        assert stage.results(stage.launch(work, range(2)))[0] is not False
+
+
 def test_a_rank_that_reforms_in_place_of_its_call_is_not_told_that_it_counts():
     def work(group):
         if group.rank:
