@@ -107,7 +107,7 @@ class Job:
             saver.strangers.begin_step(is_restored=True)
             with self._calling():
                 number = restore()
-            saver.strangers.accept()
+            saver.strangers.note_restore()
             return number
 
         if self._loop:

@@ -181,7 +181,8 @@ def _read_scripted(it: Any) -> Fields:
 
 
 def _read_tensor(it: Tensor) -> Fields:
-    return vars(it) | {name: getattr(it, name) for name in (_OF_LEAVES if it.is_leaf else ())}
+    names = _OF_LEAVES if it.is_leaf else ("grad",) if it.retains_grad else ()
+    return vars(it) | {name: getattr(it, name) for name in names}
 
 
 def write_tensor(it: Tensor, fields: Fields) -> None:

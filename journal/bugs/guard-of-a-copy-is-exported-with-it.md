@@ -1,0 +1,13 @@
+# The hook that guards a copy of the model was exported with it
+
+Found by a tester, a model that had written none of the code. Release 0.5.0 did not have it.
+
+**How it showed.** One step made `best = deepcopy(model)`. In a later one `torch.jit.script(best)` raised an error about a hook of Timeweave's, and `torch.save(best)` wrote a file that needs Timeweave to load.
+
+**Cause.** A spare would lack such a copy, so the `Job` gives it a hook that refuses to run it.
+
+**Fix.** The hook is hidden while `torch.jit.script` works. Its result has no guard, like that of a copy which is scripted at once.
+
+**Still open.** A pickle of the whole copy names the hook. Its `state_dict()`, and a pickle after the loop, do not. Considered and not built: a guard in `_compiled_call_impl`, which pickles leave out. That is private, and a compiled caller may pass it by, which would bring back wrong weights.
+
+**Tests.** `test_a_later_step_may_script_a_copy_of_the_model_but_still_not_run_it`, and `test_a_copy_of_the_model_that_a_later_step_pickles_does_not_need_timeweave`, which is expected to fail, in `tests/torch_backend/test_beside_the_state.py`.

@@ -1,0 +1,11 @@
+# A load dropped the gradient that an activation had retained
+
+Found by a tester, a model that had written none of the code. Release 0.5.0 had it too.
+
+**How it showed.** A module kept an activation with `retain_grad()`, and read its `grad` in the next step. After a lost host that was `None`, which gave other weights or a `TypeError`.
+
+**Cause.** Only the gradients of leaves were saved.
+
+**Fix.** So is that of any tensor that retains one. A DTensor that the loop has made is still saved without its gradient.
+
+**Test.** `test_a_kept_activation_comes_back_with_its_retained_gradient` in `tests/torch_backend/test_beside_the_state.py`.

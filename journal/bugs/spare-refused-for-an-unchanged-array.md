@@ -1,0 +1,13 @@
+# A spare was refused for an array that no step had changed
+
+Found by a tester, a model that had written none of the code. Release 0.5.0 did not have it.
+
+**How it showed.** A global table was computed if there was no cache file, and otherwise mapped from that file. The spare found the file, and raised "is missing here". So it did for arrays in two unnamed modules of one class that each held the time.
+
+**Cause.** An image has the elements of every reached array, and a load needed each one's path. A mapped file has none, and those modules' paths differ between processes.
+
+**Fix.** A load passes over a missing array if no step has changed it and this process was given an equal one. Leaving unchanged arrays out of the image would be simpler, but a spare would then keep its own values of an unseeded table.
+
+**Costs.** Each step compares every reached array with its first value.
+
+**Test.** `test_a_spare_may_map_a_file_that_equals_an_unchanged_table` in `tests/torch_backend/test_beside_the_state.py`.
