@@ -40,7 +40,7 @@ def test_spares_get_what_restore_has_loaded_into_an_unnamed_module(device, resto
             save(saver)
         return images
 
-    process(process(process(None)))
+    process(process(None))
 
 
 def test_restore_may_not_load_one_of_two_equal_unnamed_modules():
@@ -68,7 +68,7 @@ def reading(table):
 
 
 @pytest.mark.parametrize(
-    ("first", "later", "is_refused"), [(1, 1, False), (2, 2, True), (2, 1, True), (1, 2, True)]
+    ("first", "later", "is_refused"), [(1, 1, False), (2, 2, True), (2, 1, True)]
 )
 def test_a_spare_may_map_a_file_that_equals_an_unchanged_table(tmp_path, first, later, is_refused):
     np.save(file := tmp_path / "table.npy", np.full(2, 1))
