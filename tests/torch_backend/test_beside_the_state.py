@@ -62,8 +62,8 @@ def test_a_kept_activation_comes_back_with_its_retained_gradient():
         assert model.out.grad == 3
 
 
-def reading(table):
-    (model := nn.Identity()).register_forward_hook(lambda *_: table[0])
+def reading(cached_rows):
+    (model := nn.Identity()).register_forward_hook(lambda *_: cached_rows[0])
     return model, saver_of(model)
 
 
