@@ -83,7 +83,7 @@ class Holder(Freezable):
         ways["near"] = lambda rank: rank // job.per_host % 2  # its replicas share a rack
         self._ways = {name: ways[name] for name in job.parts}
         sharded = {name: np.zeros(3, np.int64) for name in job.parts}
-        self.state = timeweave.State({"common": np.zeros(3, np.int64)}, sharded, self._ways)
+        self.state = timeweave.State({"common": np.zeros(3, np.int64)}, sharded, self._ways or None)
         self._write(number, 0, 0)
         self.spawn(self._main)
 

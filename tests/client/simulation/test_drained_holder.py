@@ -1,0 +1,116 @@
+"""A job of one host loses the spare that it has just moved to, which is then started again."""
+
+import pytest
+
+from tests.client.simulation.sharded import CHECKPOINT_EVERY, Holder, sharded, strike
+from tests.open_bugs import still_open
+from tests.simulation.job import require
+from timeweave.control.groups.meeting import ARRIVAL_LIFE_S
+
+KINDS = pytest.mark.parametrize("parts", [(), ("own",)], ids=["replicated", "sharded"])
+
+
+def move(job) -> int:
+    """Returns the job's step, which the spare has begun to compute."""
+    job.make_steps(4)
+    strike(job, "drain", "h0")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("tests.client.simulation.sharded.STEP_S", 3)
+        patch.setattr("tests.client.simulation.sharded.CHECKPOINT_EVERY", 1000)
+        spare = job.on(job.hosts[-1])[0].state
+        require(job.run(30, lambda: spare.rank == 0), "the job has not moved")
+        job.run(1.5)
+    require(job.checkpoint[0] < job.latest == spare.step, "the job is at another step")
+    job.may_load = True
+    return job.latest
+
+
+def next_step(job, within_s: float = 15) -> tuple[str, int]:
+    """The host that applies it, and its number."""
+    job.log.clear()
+    job.make_steps(1, within_s)
+    return next((it[1], it[3]) for it in job.log if len(it) == 4)
+
+
+@KINDS
+@pytest.mark.parametrize("per_host", [1, 2])
+def test_a_spare_that_restarts_in_its_first_step_gets_the_drained_hosts_state(parts, per_host):
+    with sharded(hosts=1, per_host=per_host, parts=parts) as job:
+        step = move(job)
+        strike(job, "kill", "h1", 2)
+        assert next_step(job) == ("h1", step)
+        job.make_steps(3)
+        assert not any(rank.end for rank in job.ranks)
+
+
+@KINDS
+@pytest.mark.parametrize("readers", [("h0", "h1"), ("h1",)], ids=len)
+def test_that_state_does_not_replace_a_later_checkpoint(monkeypatch, parts, readers):
+    def restore(rank, state, real=Holder.restore):
+        return real(rank, state) if rank.host in readers else None
+
+    monkeypatch.setattr(Holder, "restore", restore)
+    with sharded(hosts=1, per_host=2, parts=parts) as job:
+        step = move(job)
+        job.checkpoint = step + 2, 7  # after steps of which no controller has heard
+        strike(job, "kill", "h1", 2)
+        assert next_step(job) == ("h1", step + 2)
+
+
+@KINDS
+@pytest.mark.parametrize("stop", ["kill", "exit", "freeze"])
+@pytest.mark.parametrize(("steps", "within_s"), [(0, ARRIVAL_LIFE_S + 2), (20, 3)])
+def test_a_drained_host_that_was_stopped_holds_up_no_restart(parts, stop, steps, within_s):
+    with sharded(hosts=1, parts=parts) as job:
+        move(job)
+        job.make_steps(steps)
+        strike(job, stop, "h0")
+        strike(job, "kill", "h1", 1)
+        saved = job.checkpoint[0]
+        assert next_step(job, within_s) == ("h1", saved)
+
+
+def restart_with(monkeypatch, job, *fault) -> None:
+    """The fault falls while both hosts look for their checkpoints."""
+
+    def restore(rank, state, real=Holder.restore):
+        if faults:
+            job.cluster.world.after(0, strike, job, *faults.pop(), 40)
+        rank.kernel.block(0.1)
+        return real(rank, state)
+
+    faults = [fault]
+    monkeypatch.setattr(Holder, "restore", restore)
+    strike(job, "kill", "h1", 2)
+
+
+@KINDS
+@pytest.mark.parametrize("kind", ["kill", "exit"])
+def test_a_second_loss_of_the_spare_loses_no_step(monkeypatch, parts, kind):
+    with sharded(hosts=1, parts=parts) as job:
+        step = move(job)
+        restart_with(monkeypatch, job, kind, "h1")
+        assert next_step(job, 100)[1] == step
+        assert job.run(120, lambda: job.present == ("h1",))
+
+
+@KINDS
+@pytest.mark.parametrize("kind", ["kill", "exit"])
+def test_a_loss_of_the_drained_host_there_leaves_the_checkpoint(monkeypatch, parts, kind):
+    with sharded(hosts=1, parts=parts) as job:
+        step = move(job)
+        restart_with(monkeypatch, job, kind, "h0")
+        assert next_step(job, 30) == ("h1", step - step % CHECKPOINT_EVERY)
+
+
+@still_open("a restart does not wait long for a drained host", "went back")
+@pytest.mark.parametrize("in_handover", [False, True])
+def test_a_paused_drained_hosts_state_outlasts_a_restart(monkeypatch, in_handover):
+    with sharded(hosts=1, parts=()) as job:
+        step = move(job)
+        if in_handover:
+            restart_with(monkeypatch, job, "freeze", "h0")
+        else:
+            strike(job, "freeze", "h0", 15)
+            strike(job, "kill", "h1", 2)
+        require(next_step(job, 100)[1] == step, "the job went back")
