@@ -5,6 +5,7 @@ import pytest
 from tests.client.simulation.sharded import CHECKPOINT_EVERY, Holder, sharded, strike
 from tests.open_bugs import still_open
 from tests.simulation.job import require
+from timeweave import StateError
 from timeweave.control.groups.meeting import ARRIVAL_LIFE_S
 
 KINDS = pytest.mark.parametrize("parts", [(), ("own",)], ids=["replicated", "sharded"])
@@ -114,3 +115,13 @@ def test_a_paused_drained_hosts_state_outlasts_a_restart(monkeypatch, in_handove
             strike(job, "freeze", "h0", 15)
             strike(job, "kill", "h1", 2)
         require(next_step(job, 100)[1] == step, "the job went back")
+
+
+@still_open("nothing shows that the spare made no step", "has ended")
+def test_a_job_without_restore_goes_on_from_the_drained_hosts_state():
+    with sharded(hosts=1, parts=(), restore=None) as job:
+        step = move(job)
+        strike(job, "kill", "h1", 2)
+        job.run(15)
+        require(not any(isinstance(it.end, StateError) for it in job.ranks), "the job has ended")
+        assert next(it[3] for it in job.log if it[1] == "h1" and len(it) == 4) == step

@@ -5,6 +5,8 @@ import re
 import pytest
 
 from tests.client.simulation.sharded import Holder, Sharded, sharded, strike
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from timeweave import CollectiveError, StateError
 from timeweave.protocol.agree import limits
 from timeweave.remote.rendezvous import POLL_S
@@ -203,3 +205,21 @@ def test_a_spare_whose_members_stay_away_is_not_asked_for_its_launchs_id(monkeyp
             strike(job, kind, host)
         assert job.run(400, lambda: job.ranks[2].end)
         assert str(job.ranks[2].end).endswith("no member of its job has come to give it a rank")
+
+
+UNANSWERED = still_open("only an answer shows a new process that its launch exists", "gave up")
+
+
+@pytest.mark.parametrize("after_s", [pytest.param(0, marks=UNANSWERED), 3])
+def test_a_restarted_spare_outlasts_45_s_without_a_controller(monkeypatch, after_s):
+    monkeypatch.setattr("tests.client.simulation.sharded.ARRIVAL_TIMEOUT_S", 30)
+    with sharded(hosts=2, parts=("own",)) as job:
+        strike(job, "exit", "h2", 1)
+        job.run(0.999 + after_s)
+        job.cluster.term.cut_off = True
+        job.run(45)
+        job.cluster.term.cut_off = False
+        require(not job.ranks[2].end, "the spare gave up")
+        job.run(10)
+        strike(job, "kill", "h1")
+        job.make_steps(3, within_s=30)
