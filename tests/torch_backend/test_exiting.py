@@ -11,7 +11,7 @@ pytestmark = [*test_backend.pytestmark, pytest.mark.any_torch]
 # ruff: noqa: F811
 
 START = """
-import atexit, os, signal, subprocess, sys, time, torch, torch.distributed as dist
+import atexit, os, signal, subprocess, sys, threading, time, torch, torch.distributed as dist
 from timeweave.client.torch import deadlock
 deadlock.STUCK_S, deadlock.LOOK_S = 0.2, 0.5
 def start():
@@ -52,6 +52,22 @@ else:
     while time.monotonic() < until_s:
         pass
 """
+# Rank 0's call ends, and its callback begins, only once Python is exiting.
+LATE_CALLBACK = """
+begun = threading.Event()
+def work(_):
+    begun.set()
+    time.sleep(1)
+rank = start()
+dist.barrier()
+time.sleep(rank)
+future = dist.all_reduce(torch.ones(1), async_op=True).get_future()
+if rank:
+    future.wait()
+else:
+    future.then(work)
+    atexit.register(begun.wait)
+"""
 IN_AN_EXIT_HANDLER = """
 def last_call():
     try:
@@ -69,6 +85,7 @@ start()
     [
         pytest.param(IN_THE_STORE, id="the backend's is in the store"),
         pytest.param(GLOO_FREES_LATE, id="Gloo's frees a tensor"),
+        pytest.param(LATE_CALLBACK, id="a future's runs a callback"),
         pytest.param(IN_AN_EXIT_HANDLER, id="the program's own handler makes a call"),
     ],
 )
@@ -86,13 +103,16 @@ for _ in range(int(sys.argv[1])):
 time.sleep(0.1 + 4 * rank)
 deadlock.LOOK_S = 60
 dist.barrier()
-dist.destroy_process_group()
+getattr(dist.distributed_c10d, sys.argv[2])()
 if rank == 0:
     with socket.socket() as probe:
         assert probe.connect_ex((os.environ["MASTER_ADDR"], int(os.environ["MASTER_PORT"])))
 """
 
 
-@pytest.mark.parametrize("subgroups", [0, 1])
-def test_the_store_ends_with_the_last_group(bed, tmp_path, subgroups):
-    run(bed, tmp_path, [sys.executable, "-c", START + DESTROYED, subgroups], hosts=["b", "c"])
+@pytest.mark.parametrize(
+    ("subgroups", "end"),
+    [(0, "destroy_process_group"), (1, "destroy_process_group"), (1, "_abort_process_group")],
+)
+def test_the_store_ends_with_the_last_group(bed, tmp_path, subgroups, end):
+    run(bed, tmp_path, [sys.executable, "-c", START + DESTROYED, subgroups, end], hosts=["b", "c"])

@@ -8,6 +8,7 @@ from tests.client.simulation.sharded import Holder, Sharded, sharded, strike
 from tests.open_bugs import still_open
 from tests.simulation.job import require
 from timeweave import CollectiveError, StateError
+from timeweave.client.rejoining import Rejoining
 from timeweave.protocol.agree import limits
 from timeweave.remote.rendezvous import POLL_S
 
@@ -190,6 +191,23 @@ def test_a_spare_outlasts_a_pause_of_its_own_that_is_longer_than_the_rejoin_time
     monkeypatch.setattr("tests.client.simulation.sharded.ARRIVAL_TIMEOUT_S", 30)
     with sharded(hosts=2, parts=("own",), rejoin_timeout_s=20) as job:
         job.run(40)
+        job.freeze([job.ranks[2]], 60)
+        job.run(65)
+        assert not job.ranks[2].end
+        strike(job, "kill", "h1")
+        job.make_steps(3, within_s=30)
+
+
+@pytest.mark.parametrize("after_s", [0.02, 0.7])
+def test_so_it_does_if_the_pause_begins_before_a_try_has_an_answer(monkeypatch, after_s):
+    monkeypatch.setattr("tests.client.simulation.sharded.ARRIVAL_TIMEOUT_S", 30)
+    ends, end_try = [], Rejoining.end_try
+    monkeypatch.setattr(Rejoining, "end_try", lambda it: ends.append(end_try(it)))
+    with sharded(hosts=2, parts=("own",), rejoin_timeout_s=20) as job:
+        job.run(25)
+        while not ends:
+            job.run(0.02)
+        job.run(after_s)
         job.freeze([job.ranks[2]], 60)
         job.run(65)
         assert not job.ranks[2].end
