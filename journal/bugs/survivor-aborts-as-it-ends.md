@@ -11,13 +11,14 @@ the stack showed two threads:
 
 **Fix.** `client/torch/exiting.py` runs after the program's own exit handlers. It stops the backend's watchers between two rounds, and waits until the backend's other threads and Gloo's have been seen asleep.
 
-**Tests.** `test_no_thread_aborts_the_exit` has a case for each thread, and both abort without the fix. With Gloo's workers delayed by the preloaded library, the FSDP example aborted in 7 of 8 runs before, and in 0 of 42 after.
+**Tests.** `test_no_thread_aborts_the_exit` has a case for each thread, and each aborts without the fix. With Gloo's workers delayed by the preloaded library, the FSDP example aborted in 7 of 8 runs before, and in 0 of 42 after.
 
 **Wrong guesses and failed tries.**
 
 - The deadlock thread was first suspected of *freeing* the store too late. Waking it often gave no abort in 72 processes, so a change that joined it was not kept. It was the right thread and the wrong call.
 - Seeing each of Gloo's workers asleep once was not enough: 1 of 8 runs still aborted. One probably slept on a mutex that the other held, so now all must sleep at once.
+- The first fix listed the threads once. A tester (a model) showed that a future's callback which began during the wait then aborted 10 of 10 runs, up from 3. The exit now waits for such a thread too. A `Job`'s processes had been left out by mistake.
 - Not tried: a `std::terminate` handler that parks the thread. A later join of that thread would hang.
 
-**Cost and limits.** An exit takes a few milliseconds more, and up to 5 s if the store's host is frozen. A store that answers later than that, and just during the shutdown, can still abort the rank.
+**Cost and limits.** An exit takes a few milliseconds more, and up to 5 s if the store's host is frozen. A store that answers later than that, a callback that outlasts it, or a call in flight that ends in the instant after the wait can still abort the rank.
 A program that never makes a Timeweave group is left as PyTorch has it.

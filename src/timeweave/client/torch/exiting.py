@@ -25,9 +25,8 @@ class Watcher(threading.Thread):
     """For a loop that uses PyTorch between its calls of `pause`. The exit stops it in one."""
 
     def __init__(self, watch: Callable[[], object], name: str) -> None:
-        global _is_used
         super().__init__(target=watch, name=name, daemon=True)
-        self.is_paused, _is_used = False, True
+        self.is_paused = False
 
     def pause(self, for_s: float) -> None:
         self.is_paused = True
@@ -38,21 +37,31 @@ class Watcher(threading.Thread):
             time.sleep(WAIT_S)
 
 
+def note_use() -> None:
+    global _is_used
+    _is_used = True
+
+
 def at_exit() -> None:
     """It does nothing in a program that has only imported PyTorch."""
     global _is_exiting
     _is_exiting = True
     deadline_s, restless = time.monotonic() + WAIT_S, _teams() if _is_used else []
     before: dict[tuple[Path, ...], str | None] = {}
-    while (restless or _is_watching()) and time.monotonic() < deadline_s:
+    while (
+        restless or any(map(_is_at_work, threading.enumerate()))
+    ) and time.monotonic() < deadline_s:
         time.sleep(LOOK_S)  # so a thread that only waited for Python's lock is seen to wake
         now = {team: _rest(team) for team in restless}
         restless = [team for team, rest in now.items() if not rest or rest != before.get(team)]
         before = now
 
 
-def _is_watching() -> bool:
-    return any(isinstance(it, Watcher) and not it.is_paused for it in threading.enumerate())
+def _is_at_work(thread: threading.Thread) -> bool:
+    """Even if it sleeps. Python has not waited for a future's thread that began this late."""
+    if isinstance(thread, Watcher):
+        return not thread.is_paused
+    return thread.name.startswith(OWN) and not thread.daemon
 
 
 def _teams() -> list[tuple[Path, ...]]:

@@ -17,7 +17,7 @@ import torch
 from timeweave.client.arguments import RefusedCall
 from timeweave.client.group import Group
 from timeweave.client.route import without_reform
-from timeweave.client.torch import dispatcher, entering, registry, terms, through_cpp
+from timeweave.client.torch import dispatcher, entering, exiting, registry, terms, through_cpp
 from timeweave.client.torch.alarms import Alarms
 from timeweave.client.torch.collectives import Collectives, Part, subgroup_apart
 from timeweave.client.torch.entering import enters
@@ -51,8 +51,10 @@ class Runner:
     ) -> None:
         """`ranks` has PyTorch's number for each of the group's; it indexes `global_ranks`."""
         self.global_ranks, self.pid = global_ranks, os.getpid()
+        exiting.note_use()
         self.kin = {self: ""}  # the open process groups of its launch, each with its name
-        self.at_end: list[Callable[[], object]] = []  # for when the last of those is destroyed
+        self.at_end: list[Callable[[], object]] = []  # for when all are destroyed or aborted
+        self._is_aborted = False
         self.alarms = Alarms(self.kin, group)
         # The global rank of each of its launch's ids, for a loss that is passed on.
         self._launch = {it: global_ranks[n] for it, n in zip(group.members, ranks, strict=True)}
@@ -262,6 +264,8 @@ class Runner:
 
     def abort(self) -> None:
         self.excuse()
+        self._is_aborted = True
+        self._note_end()
         reason = "PyTorch aborted the process group"
         abort = partial(self.group._abort, reason, self.alarms.loss_in(self))
         if entering.is_inside_any() or entering.is_backends():
@@ -277,9 +281,7 @@ class Runner:
             self.close()
 
         self.kin.pop(self, None)
-        if not self.kin and self.pid == os.getpid():
-            for action in self.at_end:
-                action()
+        self._note_end()
         if self.pid != os.getpid():
             self.group.close()
         elif entering.is_inside_any():
@@ -288,6 +290,11 @@ class Runner:
             entering.aside(self.close)
         else:
             self.close()
+
+    def _note_end(self) -> None:
+        if self.pid == os.getpid() and all(each._is_aborted for each in self.kin.copy()):
+            for action in self.at_end:
+                action()
 
     def excuse(self, any_thread: bool = False) -> None:
         """The program knows that the group is broken, so what it does with the tensors is meant."""
