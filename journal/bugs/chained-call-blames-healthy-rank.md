@@ -8,6 +8,6 @@ Found by a tester, a model that had written none of the code. Release 0.5.0 has 
 
 **Fix.** That error takes the first one's fields, and the abort passes them on. This holds for collectives, dispatches, sends and receives, also if the first group has been closed. The text drops the rank numbers of another group.
 
-**Limit.** If the two calls belong to different `connect()`s, the ids of one may mean nothing in the other. The fields are then not passed on: the peers hear that this rank could not make its call, and the text names the lost host.
+**Limit.** If the two calls belong to different `connect()`s, the ids of one may mean nothing in the other. The fields are then [not passed on](call-behind-another-connection-blames-healthy-rank.md): the peers hear that this rank could not make its call, and the text names the lost host.
 
 **Test.** `test_a_call_on_a_failed_calls_buffer_names_the_lost_host` in `tests/client/simulation/test_hearsay.py`. The tester's script passes on real processes.

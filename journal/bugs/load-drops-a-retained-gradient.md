@@ -6,6 +6,6 @@ Found by a tester, a model that had written none of the code. Release 0.5.0 had 
 
 **Cause.** Only the gradients of leaves were saved.
 
-**Fix.** So is that of any tensor that retains one. A DTensor that the loop has made is still saved without its gradient.
+**Fix.** So is that of any tensor that retains one. A DTensor that the loop has made is [still saved without its gradient](load-drops-a-dtensors-gradient.md).
 
 **Test.** `test_a_kept_activation_comes_back_with_its_retained_gradient` in `tests/torch_backend/test_beside_the_state.py`.

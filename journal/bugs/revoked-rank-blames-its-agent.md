@@ -7,4 +7,4 @@ The rank raised `OutcomeUnknown`, and said that its agent had died. The agent li
 
 **Not fixed.** The agent could send the reason as its last words. But a client takes those for a restart when it decides how to end, so that changes more than the words. It was not tried.
 
-**No test** has been written. The revocation must arrive between a step's result and its verdict, which the tester's pause makes likely but not sure.
+**Test.** `test_a_rank_that_waits_for_a_verdict_is_told_of_its_revocation` is expected to fail. It pauses the root before the other rank starts a barrier, so the revocation is sure to arrive between that rank's vote and the verdict.

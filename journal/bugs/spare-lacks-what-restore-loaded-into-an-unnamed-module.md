@@ -10,6 +10,6 @@ Found by a tester, a model that had written none of the code. Release 0.5.0 had 
 
 **Costs.** Those weights are copied in every step, as if they were named in `sharded`. A program that loads one of two equal unnamed modules must name it.
 
-**Not covered.** Weights that are not plain tensors or shards, such as packed quantized ones, and unnamed optimizers that work on none of the state's tensors.
+**Not covered.** Weights that are not plain tensors or shards, such as [some quantized ones](spare-lacks-quantized-weights.md), and unnamed optimizers that work on none of the state's tensors.
 
 **Tests.** `test_spares_get_what_restore_has_loaded_into_an_unnamed_module` and `test_restore_may_not_load_one_of_two_equal_unnamed_modules` in `tests/torch_backend/test_beside_the_state.py`.

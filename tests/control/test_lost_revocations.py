@@ -1,32 +1,38 @@
 """A revoked grant stays so, though the controllers' disks go back to before the revocation."""
 
 import contextlib
+import errno
 import os
 import shutil
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
 
 from benchmarks.clusters import leaf_spine
 from benchmarks.service import LocalService
+from tests.client.ranks import Job, star
 from tests.control.conftest import ScriptedService
 from tests.control.test_restarts import admits, command, copy_of
 from tests.control.test_snapshots import is_original, send_heartbeats
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from timeweave.agent.witness import Witness
 from timeweave.cli import main
 from timeweave.control.groups import witnesses
-from timeweave.errors import Unavailable
-from timeweave.remote import credentials
+from timeweave.errors import CollectiveError, Unavailable
+from timeweave.model.faults import Fault
+from timeweave.remote import credentials, statedir
 from timeweave.remote.admin import Drain
 from timeweave.remote.connection import Controllers, Refused
 from timeweave.remote.messages import Registration
 from timeweave.remote.rendezvous import PATH, Answer, Join
 from timeweave.remote.statedir import REVOCATIONS, StateDir
 from timeweave.remote.telemetry import Counters, Heartbeat
-from timeweave.testbed import launch
+from timeweave.testbed import api, launch
 
 RANK = """
 import sys, time, timeweave
@@ -83,6 +89,25 @@ def test_a_rank_under_run_ends_once_its_grant_is_revoked(tmp_path, monkeypatch):
                 assert "has been revoked" in rank.communicate(timeout=30)[1].splitlines()[-1]
             finally:
                 rank.kill()
+
+
+@pytest.mark.cluster
+@still_open("its agent drops it without the reason", "^its agent is blamed")
+def test_a_rank_that_waits_for_a_verdict_is_told_of_its_revocation(tmp_path):
+    with api.up(star(1, 1), tmp_path / "state", shaped=False, workers=1) as bed:
+        job, state = Job(bed, [1, 1]), StateDir(bed.folder)
+        job.settings["state_dir"] = state.grant("bob", tmp_path / "bob").path
+        with job.groups() as groups:
+            for pending in [group.start.barrier() for group in groups]:
+                pending.wait()
+            bed.fault(Fault("pause-host", host="h0"))  # the root, which would give the verdict
+            pending = groups[1].start.barrier()
+            command(state, "revoke", "bob")
+            with pytest.raises(CollectiveError) as caught:
+                pending.wait()
+            bed.heal()
+    require("h1 died" not in str(caught.value), f"its agent is blamed: {caught.value}")
+    assert "has been revoked" in str(caught.value)
 
 
 def test_revoke_fails_if_only_the_store_has_it_and_any_command_repeats_its_note(tmp_path):
@@ -251,6 +276,33 @@ def test_a_revocation_outlasts_a_snapshot_that_only_a_silent_host_could_tell_of(
         assert not lost.admits_bob()
         lost.beat(0)
         assert (admits(lost.bob), admits(lost.ann)) == (False, True)
+
+
+@still_open("a full folder counts as one that takes notes", "^let in")
+def test_so_it_does_if_the_clusters_folder_is_full(tmp_path, short_hearing, monkeypatch):
+    def open_unless_full(file, *arguments, **keywords):
+        if Path(file).parent == service.state.path:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return open(file, *arguments, **keywords)
+
+    monkeypatch.setattr("timeweave.control.storage.origin.Origin.is_original", is_original)
+    service, memories = ScriptedService(tmp_path), [Witness() for _ in range(3)]
+    bob = service.state.grant("bob", tmp_path / "bob")
+    operators = copy_of(service.state, tmp_path / "own")
+    monkeypatch.setattr(statedir, "open", open_unless_full, raising=False)
+    with service.running():
+        send_heartbeats(service, memories, 0, 1, 2)
+    snapshot = shutil.copytree(tmp_path / "data", tmp_path / "snapshot")
+    with service.running():
+        command(operators, "revoke", "bob")
+        send_heartbeats(service, memories, 0)
+    restore(snapshot, tmp_path / "data")
+    with service.running():
+        send_heartbeats(service, memories, 1, 2)
+        with contextlib.suppress(Unavailable):
+            require(not admits(bob, timeout_s=20), "let in")
+        send_heartbeats(service, memories, 0)
+        assert not admits(bob)
 
 
 AS_A_RESTART = pytest.mark.xfail(reason="it looks like one", strict=True, raises=AssertionError)

@@ -1,9 +1,12 @@
 """A pin or a rollback outlasts a new wiring, and goes to the job that it is meant for."""
 
+import msgspec
 import numpy as np
 import pytest
 
 from tests.control.test_operator import HOSTS, SIZE, apply, cables, fabric, settled
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from tests.waiting import eventually
 from timeweave.cli.jobs import jobs_table
 from timeweave.control import leader
@@ -15,6 +18,7 @@ from timeweave.errors import InvalidSchedule
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan
+from timeweave.remote.admin import Drain
 from timeweave.remote.connection import Refused
 from timeweave.remote.messages import PlanKey
 from timeweave.verify import verify
@@ -105,6 +109,30 @@ def test_a_rollback_during_a_submit_goes_back_only_to_before_that(service):
     for _ in range(2):
         job = service.command("schedule", "rollback", "train")
         assert (job["version"], job["pending"]) == (present, False)
+
+
+@pytest.mark.parametrize(
+    "overlaps",
+    [False, pytest.param(True, marks=still_open("it is put down to the topology", "^it stays"))],
+)
+def test_a_rollback_undoes_the_submit_after_a_drain_and_a_topology_that_changed_nothing(
+    service, overlaps
+):
+    apply(service, topology := fabric(racks=3))
+    good, bad = (service.submit("train", size=n * SIZE, hosts=HOSTS).version for n in (1, 2))
+    holds = [service.script(it, 2 * SIZE, "hang") for it in ("plan", "plan_fallback") * overlaps]
+    faster = msgspec.json.decode(topology.to_json())
+    next(link for link in faster["links"] if link["from"] not in ("spare", *HOSTS))["gbps"] *= 2
+    service.call("PUT", "/v1/topology", faster)
+    assert overlaps or settled(service).version == bad
+    service.call("POST", "/v1/drains", Drain("s0"))
+    for hold in holds:
+        hold.unlink()
+    assert settled(service).version != bad
+    service.call("POST", "/v1/drains", Drain("s0", undo=True))
+    version = service.command("schedule", "rollback", "train")["version"]
+    require(version != bad, "it stays with the last submit")
+    assert version == good
 
 
 def test_a_removed_jobs_version_does_not_reshape_another_on_its_hosts(service):

@@ -3,12 +3,13 @@
 import copy
 import io
 import pickle
+from contextlib import nullcontext, suppress
 
 import numpy as np
 import pytest
 
 from tests.torch_backend.test_open_bugs import still_open
-from tests.torch_backend.test_saving import load, save, torch
+from tests.torch_backend.test_saving import alone, load, save, torch  # noqa: F401
 from tests.torch_backend.test_unnamed import nn, pytestmark, saver_of  # noqa: F401
 from timeweave import InputError
 
@@ -52,6 +53,67 @@ def test_restore_may_not_load_one_of_two_equal_unnamed_modules():
         saver.strangers.note_restore()
 
 
+def packed(value):
+    (layer := torch.ao.nn.quantized.dynamic.Linear(1, 1)).set_weight_bias(quantized(value), None)
+    return layer, layer.weight
+
+
+def in_a_buffer(value):
+    (layer := nn.Identity()).register_buffer("weight", quantized(value))
+    return layer, lambda: layer.weight
+
+
+def quantized(value):
+    return torch.quantize_per_tensor(torch.full((1, 1), float(value)), 1, 0, torch.qint8)
+
+
+UNSEEN = still_open("quantized weights have no digest, so their change is not seen")
+
+
+@pytest.mark.parametrize(
+    ("make", "count"),
+    [
+        (packed, 1),
+        pytest.param(packed, 2, marks=UNSEEN),
+        pytest.param(in_a_buffer, 1, marks=UNSEEN),
+    ],
+)
+def test_spares_get_the_quantized_weights_that_restore_has_loaded(make, count):
+    def process(images):
+        (reference, weight), *_twins = (make(1) for _ in range(count))
+        saver = saver_of(nn.Identity())
+        if images:
+            load(saver, images)
+        else:
+            reference.load_state_dict(make(3)[0].state_dict())
+            saver.strangers.note_restore()
+        assert weight().dequantize() == 3
+        return save(saver)
+
+    with suppress(InputError) if count > 1 else nullcontext():  # twins may be refused
+        process(process(None))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(RuntimeError, match="clone for quantized"),
+    reason="PyTorch cannot clone its weights",
+)
+def test_a_load_puts_back_a_quantized_embedding_that_restore_has_loaded():
+    def embedding(scale):
+        layer = nn.Embedding.from_pretrained(scale * torch.eye(4))
+        layer.qconfig = torch.ao.quantization.float_qparams_weight_only_qconfig
+        return torch.ao.nn.quantized.Embedding.from_float(layer)
+
+    reference, trained, rows = embedding(1), embedding(3), torch.arange(4)
+    saver = saver_of(nn.Identity())
+    reference.load_state_dict(trained.state_dict())  # which is valid only while that lives
+    saver.strangers.note_restore()
+    assert torch.allclose(reference(rows), 3 * torch.eye(4))
+    load(saver, save(saver))
+    assert torch.allclose(reference(rows), 3 * torch.eye(4))
+
+
 def test_a_kept_activation_comes_back_with_its_retained_gradient():
     saver = saver_of(model := nn.PReLU())
     model.out = model(torch.ones(1))
@@ -60,6 +122,20 @@ def test_a_kept_activation_comes_back_with_its_retained_gradient():
     for _ in range(2):
         load(saver, save(saver))
         assert model.out.grad == 3
+
+
+@pytest.mark.usefixtures("alone")
+@pytest.mark.parametrize("kept", ["leaf", "activation"])
+@still_open("only its shard and its placements are saved")
+def test_a_dtensor_that_the_loop_made_comes_back_with_its_gradient(kept):
+    mesh = torch.distributed.init_device_mesh("cpu", (1,))
+    saver = saver_of(model := nn.Identity())
+    leaf = torch.distributed.tensor.distribute_tensor(torch.ones(1), mesh).requires_grad_()
+    model.out = leaf if kept == "leaf" else 2 * leaf
+    model.out.retain_grad()
+    (3 * model.out).sum().backward()
+    load(saver, save(saver))
+    assert model.out.grad is not None and model.out.grad.to_local() == 3
 
 
 def reading(cached_rows):

@@ -103,6 +103,18 @@ def test_a_lambda_may_tell_a_packages_object_what_it_does_not_answer(steps):
                 model(1)
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="variables are known by name alone")
+def test_so_it_may_though_an_unused_hook_reads_a_variable_of_that_name(steps):
+    def never_called(other, ledger):
+        other.register_forward_hook(lambda *_: ledger[0])
+
+    model, ledger = nn.Identity(), Table()
+    model.register_forward_hook(lambda *given: ledger.add(given[2]))
+    for step in steps({}, model=model):
+        with step:
+            model(None)
+
+
 @pytest.mark.parametrize("is_layer", [False, True])
 def test_a_parameter_or_layer_for_one_pass_is_not_refused(steps, is_layer):
     model, errors = nn.Linear(2, 2), [CollectiveError("lost")]

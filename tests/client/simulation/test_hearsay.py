@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from tests.client.simulation.programs import Script, staged
+from tests.client.simulation.programs import Script, keywords, staged
 from tests.open_bugs import still_open
 from tests.simulation.job import require
-from timeweave import CollectiveError
+from timeweave import CollectiveError, connect
 
 SIZE = 4
 
@@ -286,6 +286,30 @@ def test_a_call_on_a_failed_calls_buffer_names_the_lost_host(later, kind, earlie
         assert stage.results(programs[:2]) == [(0, 1)] * 2
     assert {(each.kind, each.ranks, each.hosts) for each in errors} == {(kind, (2,), ("h2",))}
     assert not any("rank 1" in str(each) for each in errors)  # the lost one's number in `first`
+
+
+@still_open("the other connection's fields are not passed on", "^a healthy host is named")
+def test_so_it_does_if_the_failed_call_is_of_another_connection():
+    def work(first):
+        data = np.ones(8, np.float32)
+        first.barrier()
+        if first.rank:
+            stage.sleep(600)
+        with connect(**keywords(stage.cluster, 0, 2, 0) | {"launch": "second"}) as second:
+            first.start.all_reduce(data, data)
+            second.all_reduce(data, data)
+
+    def peer():
+        with connect(**keywords(stage.cluster, 1, 2, 1) | {"launch": "second"}) as second:
+            second.all_reduce(data := np.ones(8, np.float32), data)
+
+    with staged(3) as stage:
+        programs = [Script(stage.cluster, peer), *stage.launch(work, [0, 2])]
+        stage.kernel.run(3)
+        stage.kill(2, programs[2])
+        error, _ = stage.results(programs[:2], 30)
+    assert "host h2 is dead" in str(error)
+    require(error.hosts == ("h2",), f"a healthy host is named: {error.hosts}")
 
 
 @pytest.mark.parametrize(
