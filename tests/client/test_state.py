@@ -98,3 +98,17 @@ def test_compute_is_shown_the_present_values_of_a_copied_state(memory, protocol)
         state.unlock()
         state["w"] += 1
     assert not array.any()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(ValueError, match="WRITEABLE"),
+    reason="protocol 5 keeps an array read-only",
+)
+def test_a_state_that_compute_has_pickled_can_be_written_again():
+    (first := State({"w": np.zeros(9)})).lock()
+    state = pickle.loads(pickle.dumps(first, protocol=5))
+    state.lock()
+    state.unlock()
+    state["w"] += 1
+    assert (state["w"] == 1).all()

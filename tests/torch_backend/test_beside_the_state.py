@@ -105,9 +105,10 @@ def test_a_load_puts_back_a_quantized_embedding_that_restore_has_loaded():
         layer.qconfig = torch.ao.quantization.float_qparams_weight_only_qconfig
         return torch.ao.nn.quantized.Embedding.from_float(layer)
 
-    reference, trained, rows = embedding(1), embedding(3), torch.arange(4)
+    reference, rows = embedding(1), torch.arange(4)
     saver = saver_of(nn.Identity())
-    reference.load_state_dict(trained.state_dict())  # which is valid only while that lives
+    trained = embedding(3)  # its `state_dict` is valid only while it lives
+    reference.load_state_dict(trained.state_dict())
     saver.strangers.note_restore()
     assert torch.allclose(reference(rows), 3 * torch.eye(4))
     load(saver, save(saver))

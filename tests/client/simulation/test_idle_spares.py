@@ -225,6 +225,20 @@ def test_a_spare_whose_members_stay_away_is_not_asked_for_its_launchs_id(monkeyp
         assert str(job.ranks[2].end).endswith("no member of its job has come to give it a rank")
 
 
+@still_open("an old word of life is dated at the end of its try", "^it still waits")
+def test_a_spare_that_loses_its_members_and_the_controller_raises_in_time(monkeypatch):
+    monkeypatch.setattr("tests.client.simulation.sharded.ARRIVAL_TIMEOUT_S", 60)
+    with sharded(hosts=2, parts=("own",), rejoin_timeout_s=40) as job:
+        job.run(5)
+        job.cluster.term.die()
+        for host in job.present:
+            strike(job, "kill", host)
+        is_prompt = job.run(60 + 10 + POLL_S, lambda: job.ranks[2].end)
+        assert job.run(200, lambda: job.ranks[2].end)
+        assert isinstance(job.ranks[2].end, CollectiveError)
+        require(is_prompt, "it still waits after the length of a try")
+
+
 UNANSWERED = still_open("only an answer shows a new process that its launch exists", "gave up")
 
 
