@@ -9,4 +9,11 @@ after `join(timeout_s)`, aborted and reformed. The call had returned on the othe
 
 **Test.** `test_nor_does_an_old_error_in_a_subgroup_hide_that_call`.
 
+**The first fix was partial.** A second tester (a model) ran 108 programs and showed four more wrong answers, all in plain use. An error was not aged by calls in a sibling subgroup, nor if another thread had met it.
+A `join` that had timed out was never aged, so it hid a later call, or answered true for a step that nobody made. Errors, starts and timed waits now share one order, and whatever the program may have left behind stands beside what came later.
+That tester also showed that the first fix made other ranks' planned reform unknown if a receive had been lost with the old error.
+The tests are `test_nothing_that_the_program_has_left_behind_answers_for_its_last_step` and `test_a_receive_that_was_lost_with_an_old_error_is_no_news_to_other_ranks`.
+
+**Cost.** Each call's start takes a number from a counter. Such programs get `OutcomeUnknown` where the old answer was right by chance.
+
 **Failed try.** Adding every unseen call also added the old failed one, as a newly lost call. That made the other ranks' planned reform unknown, which `test_a_side_error_does_not_make_a_planned_reform_say_false` caught.

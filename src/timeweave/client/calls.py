@@ -115,8 +115,7 @@ class Calls:
             operation = channel.programs.apply(kind, outs, datas, options, self.label)
             pending = channel.submit(operation, self._awaited)
             self._family.has_aborted = False
-            if channel.ledger.met.errors:
-                channel.ledger.met.note_start()
+            channel.ledger.met.note_start()
             return pending
         except BaseException as error:
             channel.ledger.note_raised(step := channel.ledger.step_since(before), not self._awaited)

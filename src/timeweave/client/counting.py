@@ -7,7 +7,8 @@ It is about the calls whose errors the program has met (see `errors_met`). If it
 3. "No call" is false after the program's own exception or abort, which has kept it from its next
    call. In a planned reform it is true, but if another rank has lost a call it could be either.
 
-An error that the program may have done with stands beside these, and never in their place.
+The program may have done with an error or a wait, if it has since begun or waited for another call.
+That then stands beside these, and never in their place.
 """
 
 from __future__ import annotations
@@ -39,22 +40,27 @@ class Meant(NamedTuple):
         """`books` are the group's, and then its subgroups'."""
         met = books[0][0].met
         entries = met.in_question()
-        is_past = all(each.is_past for each in entries)
-        if not (is_past or met.is_answered):
-            return cls(entries, False, gave_up)
+        last_error = max((each.order for each in entries), default=0)
+        last_start = max(it.met.started for it, _ in books)
+        is_past = all(each.is_past for each in entries) or (gave_up and last_start > last_error)
 
         def is_news(other: Entry) -> bool:
             """Not a call that was lost with one of those errors."""
-            return other.verdict is not False or all(it.book is not other.book for it in entries)
+            failed = (each.book.met for each in entries)
+            return other.verdict is not False or other.book.met not in failed
 
-        waits = (Entry(it, it.awaited) for it, _ in books if it.awaited > it.seen)
+        waits = (Entry(it, it.awaited, it.met.waited) for it, _ in books if it.awaited > it.seen)
         awaited = list(filter(is_news, waits))
-        if not entries and awaited:
+        if not (is_past or met.is_answered):
+            return cls(entries + [it for it in awaited if it.order > last_error], False, gave_up)
+        has_just_waited = any(each.order > last_start for each in awaited)
+        if has_just_waited and not entries:
             return cls(awaited, gave_up=True)
         if not (is_past or gave_up):
             return cls(entries + awaited)
         unseen = (Entry(it, number) for both in books for it in both for number in it.unseen())
-        return cls([*entries, *(awaited or filter(is_news, unseen))], True, gave_up)
+        others = () if has_just_waited else filter(is_news, unseen)
+        return cls([*entries, *awaited, *others], True, gave_up)
 
     @property
     def has_lost_a_call(self) -> bool:

@@ -107,6 +107,7 @@ class ErrorsMet:
         self.failure, self.cause = "", Cause()  # why the generation has ended
         self._is_fresh = False  # no call has begun, in any group, since an error here was met
         self._reformed = -1  # when it did, in the order of the errors
+        self.started = self.waited = 0  # likewise its last start, and `join` with a timeout
 
     @property
     def has_raised(self) -> bool:
@@ -151,6 +152,9 @@ class ErrorsMet:
 
     def note_start(self) -> None:
         """The program has gone on, also from an interrupted wait that has broken nothing."""
+        self.started = next(_order)
+        if not self.errors:
+            return
 
         def is_done(each: _Meeting, entry: Entry) -> bool:
             has_succeeded = each.source is self and entry.book.has_returned(entry.number)
@@ -168,6 +172,9 @@ class ErrorsMet:
             if is_ahead and (each.thread == thread or not each.has_raised):
                 self.errors[each._replace(past=entry.order)] = entry._replace(is_past=True)
                 self.errors.pop(each, None)
+
+    def note_wait(self) -> None:
+        self.waited = next(_order)
 
     def _forget_earlier_generations(self) -> None:
         self._drop(lambda each, _: each.source.name == self.name and each.source.is_over)

@@ -154,8 +154,7 @@ class Pairs:
         for each in earlier:
             each.pending.add_done_callback(partial(self._hear_of_earlier, transfer, each))
         group._family.has_aborted = False
-        if self.met.errors:
-            self.met.note_start()
+        self.met.note_start()
         return transfer
 
     def _check_open(self) -> None:

@@ -248,6 +248,7 @@ class Pending(Notifier):
             self.let_end(timeout_s)
             if timeout_s and self.number < inf:
                 self._channel.ledger.awaited = self.number
+                self._channel.ledger.met.note_wait()
             return self.done()
         except BaseException as error:
             super()._on_exception(error)

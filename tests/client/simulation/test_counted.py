@@ -1,6 +1,7 @@
 """Which call `counted` is about, when a call that counts has raised beside another."""
 
 import contextlib
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ from tests.client.simulation import counted
 from tests.client.simulation.programs import staged
 from timeweave import CollectiveError, OutcomeUnknown
 from timeweave.agent import clients
+from timeweave.client import errors_met
 
 
 def run(work, monkeypatch):
@@ -333,6 +335,57 @@ def test_nor_does_an_old_error_in_a_subgroup_hide_that_call(old_error, waited):
 
     with staged(2) as stage:
         assert stage.results(stage.launch(work, range(2)))[0] is not False
+
+
+@pytest.mark.parametrize("ending", ["join", "unseen", "no call"])
+@pytest.mark.parametrize("past", ["sibling's error", "thread's error", "lost join", "late join"])
+def test_nothing_that_the_program_has_left_behind_answers_for_its_last_step(
+    past, ending, monkeypatch
+):
+    def work(group):
+        side, other = group.subgroup(range(2)), group.subgroup(range(2))
+        steps = other if past == "sibling's error" else group
+        if group.rank:
+            stage.sleep(2)
+            side.barrier() if past == "late join" else side.abort()
+        elif "join" in past:
+            assert not side.start.barrier().join(1)
+        else:
+            with monkeypatch.context() as patch:
+                if past == "thread's error":
+                    patch.setattr(errors_met, "threading", SimpleNamespace(get_ident=lambda: 1))
+                error_of(side.barrier)
+        side.close()
+        steps.barrier()
+        if ending != "no call" and group.rank:
+            stage.sleep(3)
+            steps.barrier()
+        elif ending != "no call":
+            pending = steps.start.barrier()
+            assert not (ending == "join" and pending.join(1))
+        stage.sleep(6)
+        steps.abort()
+        return verdict(group.reform())
+
+    with staged(2) as stage:
+        assert stage.results(stage.launch(work, range(2)))[0] in ("unknown", ending != "no call")
+
+
+def test_a_receive_that_was_lost_with_an_old_error_is_no_news_to_other_ranks():
+    def work(group):
+        side = group.subgroup(range(2))
+        if group.rank:
+            side.irecv(np.zeros(1), 0)
+            error_of(side.barrier)
+        else:
+            stage.sleep(1)
+            side.abort()
+        side.close()
+        group.barrier()
+        return verdict(group.reform())
+
+    with staged(2) as stage:
+        assert stage.results(stage.launch(work, range(2)))[0] is True
 
 
 def test_a_rank_that_reforms_in_place_of_its_call_is_not_told_that_it_counts():
