@@ -123,12 +123,12 @@ def test_a_rollback_undoes_the_submit_after_a_drain_and_a_topology_that_changed_
     holds = [service.script(it, 2 * SIZE, "hang") for it in ("plan", "plan_fallback") * overlaps]
     faster = msgspec.json.decode(topology.to_json())
     next(link for link in faster["links"] if link["from"] not in ("spare", *HOSTS))["gbps"] *= 2
-    service.call("PUT", "/v1/topology", faster)
-    assert overlaps or settled(service).version == bad
     service.call("POST", "/v1/drains", Drain("s0"))
+    drained = None if overlaps else settled(service).version
+    service.call("PUT", "/v1/topology", faster)
     for hold in holds:
         hold.unlink()
-    assert settled(service).version != bad
+    assert bad != (now := settled(service).version) and (overlaps or now == drained)
     service.call("POST", "/v1/drains", Drain("s0", undo=True))
     version = service.command("schedule", "rollback", "train")["version"]
     require(version != bad, "it stays with the last submit")
