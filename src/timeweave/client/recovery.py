@@ -313,12 +313,9 @@ class Keeper(ABC):
         found, are_founders, are_untorn, restores, first_steps = table.T[:5]
         fallback = max(Number(*row) for row in table[:, 5:].tolist())
         are_enough = np.all if state.sections else np.any
-        size, is_latest = group._identity.size, found == found.max()
-        sides = np.bincount(np.array(group.members)[is_latest] // size)  # guests are the second
-        is_whole = are_enough(is_latest) or size in sides
-        step = int(found.max()) if is_whole else NO_CHECKPOINT
+        step = int(found.max()) if are_enough(found == found.max()) else NO_CHECKPOINT
         is_start = self.floor.step < 0 and not (group._request.run and self.floor == NOT_HELD)
-        is_full = group.size >= size
+        is_full = group.size == group._identity.size
         if fallback.step > step and restores.any():
             step, self._found = fallback.step, None
             holds = self.revive(fallback)

@@ -40,14 +40,7 @@ import msgspec
 from timeweave.control.groups.blame import Blame
 from timeweave.control.groups.custody import Custodian, Stray, fits, newest
 from timeweave.control.groups.muster import Contacts
-from timeweave.control.groups.spares import (
-    Place,
-    Spares,
-    beside_holders,
-    in_its_place,
-    in_last_places,
-    places_of,
-)
+from timeweave.control.groups.spares import Place, Spares, in_its_place, in_last_places, places_of
 from timeweave.control.groups.verdicts import Owed, settle_messages
 from timeweave.model.cause import Cause
 from timeweave.model.custody import NOT_HELD, Number, Stop, Write
@@ -270,8 +263,6 @@ def decide(
     known: Absent = Absent.UNEXPLAINED,
     drained: Collection[str] = (),
     away: Sequence[Stray] = (),
-    has_stepped: bool = False,
-    unheard: Collection[str] = (),
 ) -> Record | Wait:
     """The next generation, or what it still waits for.
 
@@ -280,9 +271,7 @@ def decide(
     last outsider came. `may_be_running` is whether the controllers have yet to hear of the present
     generation's end. `gave_up` are ranks that came and stopped waiting. `contacts` is None while
     hosts are testing their data links.
-    `away` are the processes that have not come, and may be alive. `has_stepped` is whether the
-    present generation is known to have made a step. `unheard` are the tickets that have not
-    asked since the last new process came.
+    `away` are the processes that have not come, and may be alive.
     """
     if record:
         arrivals = [j for j in arrivals if not record.has_outlived(j)]
@@ -309,8 +298,6 @@ def decide(
             outcome = other if isinstance(other, Record) else outcome
         if record and isinstance(outcome, Record):
             taken = [join for join in outsiders if join.ticket in outcome.tickets]
-            if not has_stepped:
-                outcome = _with_last_holders(record, outcome, taken, outsiders, unheard)
             return _await_members(record, taken, away, waited_s) or outcome
         return outcome
     if all(join.resuming for join in members):
@@ -329,29 +316,6 @@ def decide(
     return _mixed_protocols(members) or _reform(
         record, members, outsiders, alive, quiet_s, waited_s, contacts, known, spares, away
     )
-
-
-def _with_last_holders(
-    record: Record,
-    restart: Record,
-    taken: Sequence[Join],
-    came: Sequence[Join],
-    unheard: Collection[str],
-) -> Record | Wait:
-    """Rule 9 of `spares`. A host that was stopped is awaited only until its request lapses."""
-    hosts = {it.member.host for it in record.strays}.difference(join.host for join in taken)
-    idle = (j for j in came if j.host in hosts and j.generation >= 0 and record.may_admit(j))
-    holders = _latest(filter(Custodian(record.floor, ()).is_holder, idle))
-    placed = [
-        msgspec.structs.replace(join, ranks=restart.seated.get(join.ticket, join.ranks))
-        for join in taken
-    ]
-    if all(map(record.may_admit, taken)) and (both := beside_holders(placed, holders)):
-        if any(join.ticket in unheard for join in holders):
-            return _await_holders([holders[0].host])
-        outcome = _launch(record, both, is_running=False, may_be_running=False, gave_up=())
-        return outcome if isinstance(outcome, Record) else restart
-    return restart
 
 
 def _await_members(

@@ -578,7 +578,6 @@ class Rendezvous:
         running, absent = False, Absent.UNEXPLAINED
         contacts: Contacts | None = Contacts()
         away: list[Stray] = []
-        unheard: set[str] = set()
         if record and members and failed:
             tested = [each for each in members if not each.join.resuming]
             if others and all(join.admit for join in reforming):
@@ -599,15 +598,11 @@ class Rendezvous:
             if any(join.spares for join in joins):
                 away = self._attendance.away(record, joins, exits)
                 waited_s = now - max(each.first_s for each in arrivals)
-                new_s = max((it.first_s for it in arrivals if it.join.generation < 0), default=0)
-                unheard = {each.join.ticket for each in arrivals if each.last_s < new_s}
         meeting.is_running = bool(members or alive) or any(join.running for join in joins)
         meeting.is_deserted = not meeting.is_running and self._attendance.is_deserted(record)
         meeting.is_resting = meeting.is_deserted and self._attendance.is_resting(record)
         facts = alive, quiet_s, waited_s, running, set(meeting.gave_up), contacts, absent
-        drained = self._drained()
-        holders = away, meeting.has_stepped, unheard
-        outcome = decide(record, joins, *facts, drained, *holders)
+        outcome = decide(record, joins, *facts, drained := self._drained(), away)
         stays = record and reforming and all(j.may_stay and j.run > record.run for j in reforming)
         if record and stays and isinstance(outcome, Record):
             await self._write(group, meeting, record.in_next_run(reforming))
@@ -630,7 +625,7 @@ class Rendezvous:
         if any(join.questions for join in joins):
             steps = await settle_subgroups(self._archive, joins)
             again = cast(
-                Record, decide(record, with_routes_settled(joins, steps), *facts, drained, *holders)
+                Record, decide(record, with_routes_settled(joins, steps), *facts, drained, away)
             )
             outcome = msgspec.structs.replace(
                 outcome, subgroup_steps=steps, counted=again.counted, owed=again.owed

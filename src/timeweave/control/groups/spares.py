@@ -14,8 +14,6 @@ A *place* is the ranks of one host. It moves to another host only whole, so rank
    *guests*, whose ranks follow the place's, and take it in the next reform.
 8. If no member is left, a process that was started again in one's stead may take its ranks.
    No other host then takes the rest of that place.
-9. If the launch's only place had just moved, and its old host still asks with the state, they join
-   that host as guests instead. The state is then handed over again, unless a checkpoint is later.
 """
 
 from __future__ import annotations
@@ -136,16 +134,6 @@ def in_last_places(joins: Sequence[Join], held: Mapping[tuple[str, int], int]) -
     places = {rank: host for (host, _), rank in held.items() if host in hosts}
     others = (j for j in others if all(places.get(rank, j.host) == j.host for rank in j.ranks))
     return seated and _without(others, {rank for join in seated for rank in join.ranks}) + seated
-
-
-def beside_holders(restarted: Sequence[Join], holders: Sequence[Join]) -> list[Join]:
-    """Rule 9. Empty unless each of the two is one host with all of the launch's ranks."""
-    for side in restarted, holders:
-        ranks = sorted(rank for join in side for rank in join.ranks)
-        if len({join.host for join in side}) != 1 or ranks != list(range(side[0].launch_size)):
-            return []
-    guests = _as_guests(restarted)
-    return guests and [*holders, *guests]
 
 
 def _as_guests(seated: Sequence[Join]) -> list[Join]:
