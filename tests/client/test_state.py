@@ -1,5 +1,6 @@
 """`State`, and the arguments of `run` that are refused before it connects."""
 
+import os
 import pickle
 from copy import deepcopy
 
@@ -10,6 +11,7 @@ import pytest
 import timeweave
 from timeweave import InputError, State
 from timeweave.client.recovery import load
+from timeweave.model.custody import NOT_HELD, Number
 
 
 def test_a_part_is_the_array_that_was_passed_and_is_changed_in_place():
@@ -112,3 +114,17 @@ def test_a_state_that_compute_has_pickled_can_be_written_again():
     state.unlock()
     state["w"] += 1
     assert (state["w"] == 1).all()
+
+
+@pytest.mark.parametrize("in_another_process", [False, True])
+def test_only_the_process_that_ran_a_state_holds_it_through_a_pickle(
+    in_another_process, monkeypatch
+):
+    """A new launch would otherwise take it for its own earlier run's, and skip `restore`."""
+    first = State({"w": np.ones(3)})
+    first.mark(Number(1, 5))
+    data, pid = pickle.dumps(first), os.getpid()
+    monkeypatch.setattr(os, "getpid", lambda: pid + in_another_process)
+    state = pickle.loads(data)
+    assert state.number == (NOT_HELD if in_another_process else first.number)
+    assert state.step == 5 and not state.is_torn and state["w"].all()

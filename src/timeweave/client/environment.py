@@ -19,6 +19,12 @@ from timeweave.remote.statedir import StateDir, is_loopback
 T = TypeVar("T")
 
 SIZE_NAMES = "TIMEWEAVE_SIZE", "WORLD_SIZE", "SLURM_NTASKS"
+_INTERPRETER = secrets.token_hex(6)
+
+
+def this_process() -> str:
+    """A name that no other has, not even a fork of it."""
+    return f"{_INTERPRETER}.{os.getpid()}"
 
 
 @dataclass(frozen=True)

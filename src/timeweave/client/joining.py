@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import math
-import os
 import secrets
 import time
 from collections.abc import Callable
@@ -14,7 +13,7 @@ from msgspec.structs import replace
 from timeweave.agent import ipc
 from timeweave.client.agent_socket import AgentSocket, NoAgent
 from timeweave.client.asking import Asker
-from timeweave.client.environment import Identity
+from timeweave.client.environment import Identity, this_process
 from timeweave.client.offspring import Offspring
 from timeweave.client.rejoining import Rejoining
 from timeweave.errors import (
@@ -37,8 +36,6 @@ IN_CONTACT_S = 8.0  # more than the age of what is known of hosts that reach eac
 REFUSED_PAUSE_S = 0.1  # so that a program which just asks again does not flood the controllers
 
 Admission = tuple[AgentSocket, Answer]
-
-_PROCESS = secrets.token_hex(6)
 
 
 def _without_lists(request: Join) -> Join:
@@ -88,7 +85,7 @@ class Joiner:
         start_s, self._has_asked = time.monotonic(), True
         deadline = math.inf if stop else start_s + request.patience_s
         try_s = request.patience_s + DECISION_S
-        request = replace(request, process=f"{_PROCESS}.{os.getpid()}", protocol=ipc.PROTOCOL)
+        request = replace(request, process=this_process(), protocol=ipc.PROTOCOL)
         agent, self._agent, answer, rejoining = self._agent, None, Answer(), self.rejoining
         self._away_until_s, self._silent_s = start_s + AWAY_S * request.resuming, math.inf
         try:

@@ -10,6 +10,7 @@ import numpy as np
 from xxhash import xxh3_64
 
 from timeweave.client.arguments import check_buffers, has_gaps
+from timeweave.client.environment import this_process
 from timeweave.errors import InputError
 from timeweave.model.custody import NOT_HELD, Number, Write
 
@@ -264,7 +265,14 @@ class State(Mapping[str, np.ndarray]):
 
     def __getstate__(self) -> dict[str, Any]:
         """A copy of it belongs to no launch."""
-        return vars(self) | {"keeper": None}
+        return vars(self) | {"keeper": None, "_process": this_process()}
+
+    def __setstate__(self, fields: dict[str, Any]) -> None:
+        """Another process's runs are none of this one's, so there it counts as a new State."""
+        vars(self).update(fields)
+        if fields.get("_process") != this_process():
+            self.mark(NOT_HELD)
+            self.written = frozenset()
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._parts)
