@@ -334,7 +334,7 @@ def simulated(seed: object, hosts: int):
             (clients, "Beacon", SimpleNamespace(of=lambda fd: Beacon(cluster.pulse_of(fd)))),
             (door, "set", Connections),
             (asking, "Controllers", lambda *_, **__: Controllers(cluster)),
-            (joining, "os", SimpleNamespace(getpid=lambda: OWNER.get().pid)),
+            (joining, "this_process", lambda: f"simulated.{OWNER.get().pid}"),
             (group, "own_calls", lambda: vars(OWNER.get()).setdefault("calls", hazards.Uses())),
             (loop, "own_endings", lambda: vars(OWNER.get()).setdefault("endings", Counter())),
             (runs, "own_courses", lambda: vars(OWNER.get()).setdefault("courses", {})),
