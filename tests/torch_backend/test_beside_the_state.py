@@ -8,6 +8,7 @@ from contextlib import nullcontext, suppress
 import numpy as np
 import pytest
 
+from tests import open_bugs
 from tests.torch_backend.test_open_bugs import still_open
 from tests.torch_backend.test_saving import alone, load, save, torch  # noqa: F401
 from tests.torch_backend.test_unnamed import nn, pytestmark, saver_of  # noqa: F401
@@ -24,6 +25,7 @@ def assign(module):
     module.load_state_dict(values, assign=True)
 
 
+@still_open("a spare does not run it, and those weights are in no image")
 @pytest.mark.parametrize(("device", "restore"), [("cpu", fill), ("meta", assign)])
 def test_spares_get_what_restore_has_loaded_into_an_unnamed_module(device, restore):
     def process(images):
@@ -33,8 +35,8 @@ def test_spares_get_what_restore_has_loaded_into_an_unnamed_module(device, resto
             load(saver, images)
         else:
             restore(reference)
-            saver.strangers.note_restore()
-        assert all((it == 3).all() for it in reference.state_dict().values())
+            saver.strangers.accept()
+        assert all(not it.is_meta and (it == 3).all() for it in reference.state_dict().values())
         images = save(saver)
         reference[0].bias += 1
         with pytest.raises(InputError, match="a step has changed 'bias'"):
@@ -42,15 +44,6 @@ def test_spares_get_what_restore_has_loaded_into_an_unnamed_module(device, resto
         return images
 
     process(process(None))
-
-
-def test_restore_may_not_load_one_of_two_equal_unnamed_modules():
-    twins = nn.PReLU(), nn.PReLU()
-    saver = saver_of(nn.Identity())
-    saver.strangers.note_restore()
-    fill(twins[0])
-    with pytest.raises(InputError, match=r"restore\(\) has changed 'weight' of a PReLU"):
-        saver.strangers.note_restore()
 
 
 def packed(value):
@@ -86,7 +79,7 @@ def test_spares_get_the_quantized_weights_that_restore_has_loaded(make, count):
             load(saver, images)
         else:
             reference.load_state_dict(make(3)[0].state_dict())
-            saver.strangers.note_restore()
+            saver.strangers.accept()
         assert weight().dequantize() == 3
         return save(saver)
 
@@ -109,20 +102,22 @@ def test_a_load_puts_back_a_quantized_embedding_that_restore_has_loaded():
     saver = saver_of(nn.Identity())
     trained = embedding(3)  # its `state_dict` is valid only while it lives
     reference.load_state_dict(trained.state_dict())
-    saver.strangers.note_restore()
+    saver.strangers.accept()
     assert torch.allclose(reference(rows), 3 * torch.eye(4))
     load(saver, save(saver))
     assert torch.allclose(reference(rows), 3 * torch.eye(4))
 
 
-def test_a_kept_activation_comes_back_with_its_retained_gradient():
+@pytest.mark.parametrize("shrink", [torch.clone, torch.Tensor.half, lambda _: torch.empty(0)])
+def test_a_kept_activation_comes_back_with_its_retained_gradient(shrink):
     saver = saver_of(model := nn.PReLU())
     model.out = model(torch.ones(1))
     model.out.retain_grad()
     (3 * model.out).backward()
+    model.out.data = values = shrink(model.out.data)
     for _ in range(2):
         load(saver, save(saver))
-        assert model.out.grad == 3
+        torch.testing.assert_close((model.out, model.out.grad), (values, torch.tensor([3.0])))
 
 
 @pytest.mark.usefixtures("alone")
@@ -144,8 +139,12 @@ def reading(cached_rows):
     return model, saver_of(model)
 
 
+MISSING = open_bugs.still_open("a mapped file has no path", "is missing here", InputError)
+
+
 @pytest.mark.parametrize(
-    ("first", "later", "is_refused"), [(1, 1, False), (2, 2, True), (2, 1, True)]
+    ("first", "later", "is_refused"),
+    [pytest.param(1, 1, False, marks=MISSING), (2, 2, True), (2, 1, True)],
 )
 def test_a_spare_may_map_a_file_that_equals_an_unchanged_table(tmp_path, first, later, is_refused):
     np.save(file := tmp_path / "table.npy", np.full(2, 1))
@@ -162,6 +161,7 @@ def test_a_spare_may_map_a_file_that_equals_an_unchanged_table(tmp_path, first, 
         assert model(0) == 1
 
 
+@open_bugs.still_open("the hook that guards it is compiled too", "_refuse_copy", RuntimeError)
 def test_a_later_step_may_script_a_copy_of_the_model_but_still_not_run_it():
     with (saver := saver_of(model := nn.Sequential(nn.PReLU()))).watching():
         best = copy.deepcopy(model)

@@ -1,5 +1,6 @@
 """What a `Job` still neither puts back nor refuses, in one process."""
 
+from array import array
 from contextlib import suppress
 from contextvars import ContextVar
 
@@ -23,6 +24,19 @@ def assert_repeats_or_is_refused(model, step):
         save(saver)
         load(saver, images)
         assert step() == first
+
+
+@still_open("its value is in no attribute")
+@pytest.mark.parametrize("kind", ["array", "ContextVar"])
+def test_a_modules_array_or_context_variable_is_put_back(kind):
+    def step():
+        model.counts[0] += 1
+        model.count.set(model.count.get() + 1)
+        return model.counts[0] if kind == "array" else model.count.get()
+
+    model = nn.Identity()
+    model.counts, model.count = array("i", [0]), ContextVar("count", default=0)
+    assert_repeats_or_is_refused(model, step)
 
 
 @still_open("only its attributes and their dicts are compared")

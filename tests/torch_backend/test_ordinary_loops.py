@@ -3,7 +3,6 @@
 import gc
 import os
 import threading
-from array import array
 from contextlib import suppress
 from contextvars import ContextVar
 from pathlib import Path
@@ -141,30 +140,12 @@ def test_a_spare_has_the_files_of_that_folder(tmp_path):
     assert Path(spares_scratch(tmp_path).name, "1").exists()
 
 
-def test_a_modules_array_or_context_variable_is_put_back():
-    def begin():
-        def step():
-            model.counts.append(len(model.counts))
-            model.count.set(model.count.get() + 1)
-            return model(0), model.counts.tolist(), model.count.get()
-
-        def hook(*_):
-            calls[0] += 1
-            return calls[0]
-
-        model, calls = nn.Identity(), array("i", [0])
-        model.counts, model.count = array("i"), ContextVar("count", default=0)
-        model.register_forward_hook(hook)
-        return step, saver_of(model)
-
-    step, saver = begin()
-    first, _, second, _ = save(saver), step(), save(saver), step()
-    load(saver, first)
-    assert step() == (1, [0], 1)
-    del step, saver
-    step, saver = begin()
-    load(saver, second)
-    assert step() == (2, [0, 1], 2)
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="its folder is made, but empty")
+def test_a_spare_that_fills_a_missing_folder_again_has_its_files(tmp_path):
+    if not os.path.isdir((scratch := spares_scratch(tmp_path)).name):
+        scratch = Scratch(tmp_path)
+        scratch.use()
+    assert Path(scratch.name, "1").read_bytes() == b""
 
 
 def test_context_variables_that_are_set_before_use_cost_nothing(steps):

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import time
-from array import array
 from collections import deque
 from collections.abc import Container, Iterator
 from typing import Any
@@ -20,13 +19,7 @@ MOST_BYTES = 16 << 20
 ITEM_BYTES, TENSOR_BYTES = 1 << 10, 1 << 16  # which take as long to save as any item or tensor
 FEW_ITEMS = 32
 COLLECTIONS = list, tuple, dict, set, deque
-ARRAYS = Tensor, np.ndarray, array
 CHECK_SHARE = 0.01  # of the time
-
-
-def size_of(it: Any) -> int:
-    """Of one of ARRAYS, in bytes."""
-    return len(it) * it.itemsize if isinstance(it, array) else layout.local(it).nbytes
 
 
 class Bulk:
@@ -41,7 +34,8 @@ class Bulk:
             return False  # each is judged by itself
         size = 0
         for each in self._members(it, set()):
-            size += max(TENSOR_BYTES, size_of(each)) if isinstance(each, ARRAYS) else ITEM_BYTES
+            is_array = isinstance(each, Tensor | np.ndarray)
+            size += max(TENSOR_BYTES, layout.local(each).nbytes) if is_array else ITEM_BYTES
             if size > MOST_BYTES:
                 self._watched[path] = it
                 return True
@@ -71,8 +65,6 @@ class Bulk:
                 digest.update(
                     each.tobytes() if each.dtype.hasobject else each.ravel().view("B").data
                 )
-            elif isinstance(each, array):
-                digest.update(each)
             else:
                 digest.update(ascii(each if type(each) in ATOMS else type(each)).encode())
         return digest.intdigest()
@@ -88,5 +80,5 @@ class Bulk:
                 yield from self._members(member, seen)
                 is_sample = id(member) not in self._saved and is_programs(type(member).__module__)
                 for value in attributes(member).values() if is_sample else ():
-                    if type(value) in ATOMS or isinstance(value, ARRAYS):
+                    if type(value) in ATOMS or isinstance(value, Tensor | np.ndarray):
                         yield from self._members(value, seen)

@@ -20,7 +20,6 @@ import pickle
 import threading
 from collections import defaultdict, deque
 from collections.abc import Hashable, Iterable, Iterator, Mapping
-from contextvars import ContextVar
 from operator import is_
 from tempfile import TemporaryDirectory
 from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
@@ -88,7 +87,6 @@ class Change(NamedTuple):
     left: tuple[Any, ...] = ()  # the keys of the fields that stay as each process has them
     ties: tuple[tuple[Any, Tie, list[Any]], ...] = ()  # of such numbers, with the others' places
     is_whole: bool = False
-    is_as_given: bool = False  # of a reached array, whose elements are in every image
 
 
 class _Given(NamedTuple):
@@ -163,7 +161,7 @@ class Contents:
                 self._given[path] = _Given(it, access, held)
             if isinstance(it, Tensor):
                 self._add_tensor(path, it)
-            if isinstance(it, threading.local | ContextVar):  # these often hold files and the like
+            if isinstance(it, threading.local):  # where a program keeps its files and connections
                 self.reached.add(id(it))
                 self._held_locals.add(id(it))
             self._fsdps |= training.tables_of_fsdp(it)
@@ -205,11 +203,6 @@ class Contents:
             if (is_whole := path in self._whole) or not _holds_just(it, fields)
             if (change := _all(access.read(it)) if is_whole else _change(fields, access.read(it)))
         }
-        for path, change in changes.items():
-            it, _, fields = self._given[path]
-            if type(it) is np.ndarray and id(it) in self.reached and path not in self._whole:
-                is_same = _are_equal_arrays(fields.get("state"), change.values.get("state"))
-                changes[path] = change._replace(is_as_given=is_same)
         self._leave_companions(changes)
         for values in (change.values for change in changes.values()):
             for key in [key for key in values if type(key) is str and drop(values[key])]:
@@ -283,8 +276,6 @@ class Contents:
         for snapshot in (it for path, it in self._whole.items() if it and path not in changes):
             snapshot.put_back()
         for path, change in changes.items():
-            if path not in self._objects and change.is_as_given and self._has(change.values):
-                continue
             self.find(path)
             changes[path] = self._untie(path, change)
         for path, (it, access, fields) in self._given.items():
@@ -299,11 +290,6 @@ class Contents:
                 swaps += [(now[k], new) for k, new in fields.items() if now.get(k, new) is not new]
         self.handles.note_load(hooks, present)
         return swaps
-
-    def _has(self, array: Fields) -> bool:
-        """Whether this process was given an equal one: by another path, or as a mapped file."""
-        held = (it for given in self._given.values() for it in given.fields.values())
-        return any(_are_equal_arrays(it, array["state"]) for it in held if id(it) not in self.paths)
 
     def _savable(self, it: Any, change: Change) -> Change:
         pickler = _Pickler if id(it) in self._held_locals else _DataPickler
@@ -413,13 +399,6 @@ def is_trainer(it: Any, fields: Fields) -> bool:
 def _have_equal_bits(kept: Tensor, tensor: Tensor) -> bool:
     is_alike = (kept.shape, kept.dtype) == ((own := layout.local(tensor)).shape, own.dtype)
     return is_alike and np.array_equal(layout.bytes_of(kept), layout.bytes_of(own))
-
-
-def _are_equal_arrays(one: Any, other: Any) -> bool:
-    if not {type(one), type(other)} <= {np.ndarray, np.memmap}:
-        return False
-    is_alike = (one.shape, one.dtype) == (other.shape, other.dtype)
-    return is_alike and one.tobytes() == other.tobytes()
 
 
 def _holds_just(it: Any, fields: Fields) -> bool:

@@ -107,7 +107,7 @@ class Job:
             saver.strangers.begin_step(is_restored=True)
             with self._calling():
                 number = restore()
-            saver.strangers.note_restore()
+            saver.strangers.accept()
             return number
 
         if self._loop:

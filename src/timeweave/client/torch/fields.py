@@ -8,10 +8,8 @@ import random
 import sys
 import threading
 from argparse import Namespace
-from array import array
 from collections import ChainMap, UserDict, UserList, deque
 from collections.abc import Callable
-from contextvars import ContextVar
 from enum import Enum
 from functools import cache, partial
 from queue import Queue
@@ -193,7 +191,21 @@ def write_tensor(it: Tensor, fields: Fields) -> None:
         if fields.get(name) is None:
             fields.pop(name, None)
             (getattr(it, name) or {}).clear()
+    grad = {"grad": fields.pop("grad")} if "grad" in fields else {}
     _write_named(it, fields)
+    try:
+        _write_named(it, grad)
+    except RuntimeError:
+        _attach_misfit(it, grad["grad"])
+
+
+def _attach_misfit(it: Tensor, grad: Tensor) -> None:
+    """After `it.data = ...` its gradient may have a shape or type that no assignment accepts."""
+    values, grad.data = grad.data, it.data
+    try:
+        it.grad = grad
+    finally:
+        grad.data = values
 
 
 def _write_dict(it: Any, fields: Fields) -> None:
@@ -219,24 +231,6 @@ def _read_array(it: np.ndarray) -> Fields:
 def _write_array(it: np.ndarray, fields: Fields) -> None:
     if fields:
         it[...] = fields["state"]
-
-
-def _write_numbers(it: array[Any], data: bytes) -> None:
-    if data != it.tobytes():  # even an empty assignment fails while a tensor shares its memory
-        it[:] = array(it.typecode, data)
-
-
-def _read_context(it: ContextVar[Any]) -> Fields:
-    try:
-        return {"value": it.get()}
-    except LookupError:
-        return {}
-
-
-def _write_context(it: ContextVar[Any], fields: Fields) -> None:
-    """Only the token of its first assignment could unset it."""
-    if fields:
-        it.set(fields["value"])
 
 
 def _whole(get: Callable[[Any], Any], put: Callable[[Any, Any], object]) -> Access:
@@ -269,8 +263,6 @@ _BY_TYPE: list[tuple[Any, Access | None]] = [
     (Queue, Access(_read_queue, _write_queue, "[{!r}]")),
     ((set, WeakSet), Access(dict.fromkeys, _write_set, "")),
     (np.ndarray, Access(_read_array, _write_array, "")),
-    (array, _whole(array.tobytes, _write_numbers)),
-    (ContextVar, Access(_read_context, _write_context)),
     (torch.Generator, _whole(torch.Generator.get_state, torch.Generator.set_state)),
     (random.SystemRandom, None),
     (random.Random, _whole(random.Random.getstate, random.Random.setstate)),

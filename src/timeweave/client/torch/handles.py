@@ -93,7 +93,7 @@ class Handles:
                 continue
             is_same = _held(old, int, float) == _held(new, int, float)
             is_lacking, is_absent = self.lacking_flags()
-            if not (is_lacking or is_absent or _holds_the_same(old, new)):
+            if not (is_lacking or is_absent):
                 is_same &= self._loaded[key].digest in (None, digest)
             is_second = not (is_same or key in self._renewed or _may_change(new))
             is_added = key in table and is_second and not is_lacking
@@ -138,14 +138,6 @@ def _digest(hook: Any) -> int:
             elif type(it) in ATOMS or type(it) in (slice, range):
                 digest.update(ascii([it]).encode())
     return digest.intdigest()
-
-
-def _holds_the_same(old: Any, new: Any) -> bool:
-    """The very same tensors and lists, whatever has been written to those since."""
-    olds, news = _parts(old)[1:], _parts(new)[1:]
-    return len(olds) == len(news) and all(
-        a is b or (type(a) is type(b) in ATOMS and a == b) for a, b in zip(olds, news, strict=True)
-    )
 
 
 def _may_change(hook: Any) -> bool:

@@ -13,7 +13,6 @@ import sys
 from collections import deque
 from collections.abc import Iterable
 from concurrent.futures import Executor
-from contextvars import ContextVar
 from queue import Queue
 from threading import Thread
 from traceback import walk_stack
@@ -48,7 +47,7 @@ from timeweave.client.torch.variables import FirstValues, Variable
 
 CALLED_BY_PYTORCH = {"forward", "step", "get_lr", "backward", "setup_context"}
 CODE = FunctionType, staticmethod, classmethod, property, type, ModuleType
-OF_PROCESS = DataLoader, Dataset, Sampler, Queue, ContextVar
+OF_PROCESS = DataLoader, Dataset, Sampler, Queue
 VARIABLE = Access(Variable.read, Variable.write, " {}")
 IDENTITY = Access(lambda _: {}, write_nothing)
 

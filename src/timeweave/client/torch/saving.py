@@ -109,7 +109,6 @@ class Saver:
         self._contents.handles.on_hook = self._late.note
         self._bulk.check()
         self.own = [*GLOBALS.values(), Entry(flags.get, flags.load)]
-        self.own.append(Entry(self.strangers.get_restored, self.strangers.load_restored))
         self.own += (Entry(each.get, each.set) for each in self.uses)
         own = ways.pop(one_each, [])
         self.state, self.is_used = State(), False  # until then it is as it was given

@@ -4,16 +4,16 @@ from __future__ import annotations
 
 from collections.abc import Container
 from concurrent.futures import Executor
-from contextvars import ContextVar
 from queue import Queue
 from threading import Thread
 from types import SimpleNamespace
 from typing import Any
 
+import numpy as np
 from torch import Tensor
 
 from timeweave.client.torch import layout
-from timeweave.client.torch.bulk import ARRAYS, COLLECTIONS, MOST_BYTES, size_of
+from timeweave.client.torch.bulk import COLLECTIONS, MOST_BYTES
 from timeweave.client.torch.fields import (
     ATTRIBUTES,
     TRAINED,
@@ -42,7 +42,7 @@ class Snapshot:
                 tensor.copy_(value)
 
     def _take(self, it: Any, depth: int) -> None:
-        if not (access := access_to(it.__class__)) or isinstance(it, (*TRAINED, Queue, ContextVar)):
+        if not (access := access_to(it.__class__)) or isinstance(it, (*TRAINED, Queue)):
             return
         if isinstance(it, Tensor):
             is_unsaved = layout.has_bits(it) and layout.storage_id(it) not in self._storages
@@ -55,7 +55,7 @@ class Snapshot:
         is_own = is_programs(type(it).__module__) or type(it) is SimpleNamespace
         if is_long or (access is ATTRIBUTES and not is_own):
             return
-        if isinstance(it, ARRAYS) and size_of(it) > MOST_BYTES:
+        if isinstance(it, np.ndarray) and it.nbytes > MOST_BYTES:
             return
         held = access.read(it)
         if any(isinstance(each, Thread | Executor) for each in held.values()):

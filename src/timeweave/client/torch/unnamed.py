@@ -2,8 +2,7 @@
 
 Those that work on the state's tensors are its *kin*, and are put back with it. The others are
 *strangers*. A module's plain attributes and caches are put back, if a spare can tell which module
-is meant. So are the weights that `restore` has loaded into it. A step must change nothing else of a
-stranger.
+is meant. A step must change nothing else of a stranger.
 """
 
 from __future__ import annotations
@@ -15,7 +14,6 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
-from functools import wraps
 from random import SystemRandom
 from traceback import walk_stack
 from typing import Any, NamedTuple
@@ -32,7 +30,6 @@ from timeweave.client.torch import layout, training
 from timeweave.client.torch.census import after_each, all_instances
 from timeweave.client.torch.contents import Contents
 from timeweave.client.torch.fields import ATTRIBUTES, GENERATORS, access_to
-from timeweave.client.torch.weights import put_weight, weights_of
 from timeweave.errors import InputError
 
 SEARCH_SHARE = 0.002  # of the time, for finding objects that the loop has made
@@ -85,9 +82,6 @@ class Strangers:
         self._copied: list[ref[nn.Module]] = []  # from the state's modules, by this step
         self._guards = WeakKeyDictionary[nn.Module, Any]()  # the handles of hooks on such copies
         self._placed: dict[int, set[str]] = {}  # by a module's id, its buffers that are put back
-        self._paths: dict[int, str] = {}  # by id, of the modules that a spare can tell apart
-        self._first = WeakValueDictionary[int, nn.Module]()  # by id, all from before the loop
-        self._restored: dict[str, nn.Module] = {}  # by path, those that `restore` has loaded
         self._meet(alive)
 
     @property
@@ -106,65 +100,14 @@ class Strangers:
                 known = filter(None, (self._known.get(id(each)) for each in it.modules()))
                 digest = xxh3_64_intdigest(ascii([each.marks for each in known]).encode())
                 outermost[f"{path} {digest:x}" if alike[1:] else path].append(it)
-        found = {
+        placed = {
             id(it): (path, it)
             for root, alike in sorted(outermost.items())
             for path, it in (() if alike[1:] else alike[0].named_modules(prefix=root))
-            if id(it) in self._known
+            if id(it) in self._known and access_to(it.__class__) is ATTRIBUTES
         }
-        self._first.update({id(it): it for it in modules})
-        self._paths = {key: path for key, (path, _) in found.items()}
-        placed = {path: it for path, it in found.values() if access_to(it.__class__) is ATTRIBUTES}
-        self._placed = {id(it): set(it._non_persistent_buffers_set) for it in placed.values()}
-        return placed
-
-    def note_restore(self) -> None:
-        """A spare does not run it, so the weights that it has changed join every later image."""
-        known = self._known
-        self.accept()
-        for key, it in list(self._first.items()):
-            if key not in known or key not in self._known:
-                continue
-            before, now = known[key].marks, self._known[key].marks
-            if key in self._paths:
-                if any(
-                    now.get(name) != before.get(name) for name in (*self._weights(it), "shards")
-                ):
-                    self._restored[self._paths[key]] = it
-            elif changed := _first_change(before, now):
-                raise InputError(
-                    f"restore() has changed {changed!r} of a {type(it).__name__} that a spare "
-                    "could not tell from another: name it in `replicated` or `sharded`"
-                )
-
-    def get_restored(self) -> dict[str, dict[str, Tensor]]:
-        return {
-            path: {
-                name: layout.local(each).detach()
-                for name, each in self._weights(it).items()
-                if layout.has_bits(each) and not self._is_saved(each)
-            }
-            for path, it in self._restored.items()
-            if not self._is_saved(it)
-        }
-
-    def load_restored(self, restored: dict[str, dict[str, Tensor]]) -> None:
-        modules = {self._paths.get(key): it for key, it in self._first.items()}
-        has_written = False
-        for path, values in restored.items():
-            if (it := modules.get(path)) is None:
-                raise InputError(
-                    f"restore() has changed {path}, which is missing here: "
-                    "name it in `replicated` or `sharded`"
-                )
-            self._restored[path], own = it, self._weights(it)
-            for name, value in values.items():
-                has_written |= put_weight(it, name, own.get(name), value, path)
-        if has_written:
-            self.accept()
-
-    def _weights(self, it: nn.Module) -> dict[str, Tensor]:
-        return weights_of(it, id(it._parameters) in self._fsdps)
+        self._placed = {id(it): set(it._non_persistent_buffers_set) for _, it in placed.values()}
+        return dict(placed.values())
 
     def accept(self) -> None:
         """They may stay as they are now."""
@@ -177,31 +120,8 @@ class Strangers:
             for kind in nn.Module, Optimizer, GradScaler, LRScheduler:
                 for method in {"__init__", "__setstate__"} & vars(kind).keys():
                     stack.enter_context(after_each(kind, method, self._note))
-            stack.enter_context(self._letting_script())
             stack.callback(lambda: [handle.remove() for handle in self._guards.values()])
             yield
-
-    @contextmanager
-    def _letting_script(self) -> Iterator[None]:
-        """`torch.jit.script` would compile the hooks that guard a copy, so it is not shown them."""
-        home: Any = torch.jit._recursive
-
-        @wraps(plain := home.create_script_module)
-        def unguarded(*given: Any, **named: Any) -> Any:
-            places = [(it._forward_pre_hooks, handle.id) for it, handle in self._guards.items()]
-            hidden = [(table, key, table.pop(key)) for table, key in places if key in table]
-            try:
-                return plain(*given, **named)
-            finally:
-                for table, key, hook in hidden:
-                    table[key] = hook
-
-        home.create_script_module = unguarded
-        try:
-            yield
-        finally:
-            if home.create_script_module is unguarded:
-                home.create_script_module = plain
 
     def _note(self, it: Any) -> None:
         is_remade = self._is_restored and isinstance(it, LRScheduler)
@@ -222,7 +142,7 @@ class Strangers:
         for it in self.alive:
             before = self._known[id(it)].marks
             now = before if self._is_saved(it) else self._marks(it)
-            if changed := _first_change(before, now):
+            if changed := next((name for name in before if now.get(name) != before[name]), None):
                 raise InputError(
                     f"a step has changed {changed!r} of a {type(it).__name__} that is not in the "
                     "state, so a failure would lose that: name it in `replicated` or `sharded`"
@@ -286,10 +206,6 @@ class Strangers:
             members = list(value.values() if isinstance(value, dict) else value)
             for member in members[: training.MOST_SEARCHED]:
                 yield from self._numbers(member, depth - 1)
-
-
-def _first_change(before: Mapping[str, Any], now: Mapping[str, Any]) -> str | None:
-    return next((name for name in before if now.get(name) != before[name]), None)
 
 
 def _is_built(it: Any) -> bool:
