@@ -6,8 +6,8 @@ Found by a tester, a model that had written none of the code. Release 0.5.0 did 
 
 **Cause.** A spare would lack such a copy, so the `Job` gives it a hook that refuses to run it.
 
-**Fix.** The hook is hidden while `torch.jit.script` works. Its result has no guard, like that of a copy which is scripted at once.
+**Open.** A try hid the hook while `torch.jit.script` worked, so its result had no guard. A tester, a model that had written none of the code, then trained against that result on the testbed. After one lost host the spare lacked it, and the weights were wrong with no error. That is worse than the error, so the try was undone.
 
-**Still open.** A pickle of the whole copy names the hook. Its `state_dict()`, and a pickle after the loop, do not. Considered and not built: a guard in `_compiled_call_impl`, which pickles leave out. That is private, and a compiled caller may pass it by, which would bring back wrong weights.
+**Pickles.** A pickle of the whole copy names the hook. Its `state_dict()`, and a pickle after the loop, do not. Considered and not built: a guard in `_compiled_call_impl`, which pickles leave out. That is private, and a compiled caller may pass it by, which would bring back wrong weights.
 
-**Tests.** `test_a_later_step_may_script_a_copy_of_the_model_but_still_not_run_it`, and `test_a_copy_of_the_model_that_a_later_step_pickles_does_not_need_timeweave`, which is expected to fail, in `tests/torch_backend/test_beside_the_state.py`.
+**Tests.** `test_a_later_step_may_script_a_copy_of_the_model_but_still_not_run_it` and `test_a_copy_of_the_model_that_a_later_step_pickles_does_not_need_timeweave`, in `tests/torch_backend/test_beside_the_state.py`, are expected to fail.

@@ -4,8 +4,8 @@
 
 **Cause.** The digest of the hook's tensors differed, so the spare's own hook was taken for a second one.
 
-**Fix.** Two hooks that hold the very same objects are alike, whatever those contain. That was once undone [with other changes](filling-in-place-broke-ordinary-loops.md), though no find was due to it.
+**Open.** Two tries took hooks that hold the very same objects for alike, whatever those contain. The first was undone [with other changes](filling-in-place-broke-ordinary-loops.md).
 
-**Cost.** A loop that adds one function with one tensor to one module twice is refused if a failure falls between, as it is without the tensor.
+A tester, a model that had written none of the code, broke the second on the testbed, with loops that rightly add one function with one tensor twice, as repeated pruning does. After one lost host a survivor raised. If only the lost rank had the hook, its spare took the second for the first, and trained to wrong weights with no error. Those loops had been right, so this try was undone too.
 
-**Test.** `test_a_spare_does_not_run_a_hook_with_a_changing_tensor_twice` in `tests/torch_backend/test_reached_edges.py`.
+**Test.** `test_a_spare_does_not_run_a_hook_with_a_changing_tensor_twice` in `tests/torch_backend/test_reached_edges.py` is expected to fail.

@@ -1,15 +1,15 @@
 # A spare lacks some quantized weights that `restore` has loaded into an unnamed module
 
-Suspected by the model that wrote [the fix for plain weights](spare-lacks-what-restore-loaded-into-an-unnamed-module.md), and tried by another in one process.
+Suspected by the model that wrote [a try for plain weights](spare-lacks-what-restore-loaded-into-an-unnamed-module.md), and tried by another in one process.
 
 | What `restore` loads | What happens |
 |---|---|
 | A packed `Linear`, `Conv1d` or `GRU` that a spare can tell from the rest | The spare gets it, since packed weights are an attribute |
-| One of two equal packed modules | The spare keeps its first weights, with no error, unless a plain number such as `scale` has changed too |
+| One of two equal packed modules | The spare keeps its first weights, with no error |
 | A buffer that is a quantized tensor | The spare keeps its first weights, with no error |
 | A quantized `Embedding` | A load raises PyTorch's `RuntimeError` that it cannot clone the weights |
 
-**Cause.** Changes are found by digests of plain tensors, and only those are passed on as weights. A load clones each tensor that has no place to be copied to.
+**Cause.** A spare does not run `restore`. Of an unnamed module it gets only the plain attributes, and only if it can tell which module is meant. A load clones each tensor that has no place to be copied to.
 
 **Not fixed.** No fix has been tried.
 

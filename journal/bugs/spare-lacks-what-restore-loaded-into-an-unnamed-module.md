@@ -6,10 +6,12 @@ Found by a tester, a model that had written none of the code. Release 0.5.0 had 
 
 **Cause.** A spare does not run `restore`. The `Job` accepted what that had changed in unnamed modules, and did not pass it on.
 
-**Fix.** The weights of each layer from before the loop that `restore` has changed join the rank's own part of the state. If a spare could not tell that module from another, the `Job` refuses it as `restore` returns. To refuse all such programs would have been shorter, but would end jobs that meet no fault.
+**Open.** The manual says to name such a module. A try added the weights of each layer that `restore` had changed to the rank's own part of the state, and refused a module that a spare could not tell from another. A tester, a model that had written none of the code, broke it on the testbed with programs that had been right, so it was undone:
 
-**Costs.** Those weights are copied in every step, as if they were named in `sharded`. A program that loads one of two equal unnamed modules must name it.
+- With no fault, it refused a traced module with two equal `LayerNorm`s, and twins of which `restore` had only called `eval()`.
+- After one lost host, a spare raised for an unseeded or lazy module that only `restore` uses.
+- A frozen teacher of 64 MB took that tester's measure from 0.07 s and 391 MB to 0.37 s and 663 MB.
 
-**Not covered.** Weights that are not plain tensors or shards, such as [some quantized ones](spare-lacks-quantized-weights.md), and unnamed optimizers that work on none of the state's tensors.
+**Not built.** Refusing every such `restore`. It would end jobs that meet no fault.
 
-**Tests.** `test_spares_get_what_restore_has_loaded_into_an_unnamed_module` and `test_restore_may_not_load_one_of_two_equal_unnamed_modules` in `tests/torch_backend/test_beside_the_state.py`.
+**Test.** `test_spares_get_what_restore_has_loaded_into_an_unnamed_module` in `tests/torch_backend/test_beside_the_state.py` is expected to fail.

@@ -6,8 +6,8 @@ Found by a tester, a model that had written none of the code. Release 0.5.0 did 
 
 **Cause.** An image has the elements of every reached array, and a load needed each one's path. A mapped file has none, and those modules' paths differ between processes.
 
-**Fix.** A load passes over a missing array if no step has changed it and this process was given an equal one. Leaving unchanged arrays out of the image would be simpler, but a spare would then keep its own values of an unseeded table.
+**Open.** A try let a load pass over a missing array if no step had changed it and this process was given an equal one. A tester, a model that had written none of the code, gave the spare a writable mapped file on the testbed. Its later changes were in no image, so a second lost host gave wrong weights with no error, where the spare had been refused. The try was undone.
 
-**Costs.** Each step compares every reached array with its first value.
+**Not built.** Leaving unchanged arrays out of the image. A spare would then keep its own values of an unseeded table.
 
-**Test.** `test_a_spare_may_map_a_file_that_equals_an_unchanged_table` in `tests/torch_backend/test_beside_the_state.py`.
+**Test.** One case of `test_a_spare_may_map_a_file_that_equals_an_unchanged_table` in `tests/torch_backend/test_beside_the_state.py` is expected to fail.

@@ -12,6 +12,8 @@ For an installed package's object that owns such a folder, it came with [an earl
 
 **Limits.** No image has the folder's files, so a spare on another host lacks them. A subclass, or an owner with a finalizer of its own, still deletes its folder as a load drops it. In a thread local, 0.5.0 left all of these alone.
 
+**An open bug of the fix.** A tester, a model that had written none of the code, had a module fill a new folder whenever `isdir` said that its own was gone. A load makes the folder again, empty, so the module raised `FileNotFoundError`. That program was right before. Making no folder would instead fail every spare that only writes to it. `test_a_spare_that_fills_a_missing_folder_again_has_its_files` is expected to fail.
+
 **Cost.** A folder that a load has made is removed only by `cleanup()`.
 
-**Tests.** `test_a_temporary_folder_in_a_modules_thread_local_outlasts_a_load` and the three after it, in `tests/torch_backend/test_ordinary_loops.py`. Those of the limits are expected to fail.
+**Tests.** `test_a_temporary_folder_in_a_modules_thread_local_outlasts_a_load` and the four after it, in `tests/torch_backend/test_ordinary_loops.py`. Those of the limits are expected to fail.

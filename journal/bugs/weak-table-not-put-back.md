@@ -6,6 +6,6 @@
 
 **Fix.** The weak collections, `ChainMap` and the loop's thread's part of a `threading.local` are listed.
 
-**Limits.** Others are not, except [`array.array` and `ContextVar`](array-and-context-variable-not-put-back.md).
+**Limits.** Others are not, such as [`array.array` and `ContextVar`](array-and-context-variable-not-put-back.md).
 
 **Test.** `test_a_modules_weak_table_and_thread_local_are_put_back` in `tests/torch_backend/test_repeats.py`.

@@ -60,7 +60,7 @@ def quantized(value):
     return torch.quantize_per_tensor(torch.full((1, 1), float(value)), 1, 0, torch.qint8)
 
 
-UNSEEN = still_open("quantized weights have no digest, so their change is not seen")
+UNSEEN = still_open("a spare does not run `restore`, and those weights are in no image")
 
 
 @pytest.mark.parametrize(
