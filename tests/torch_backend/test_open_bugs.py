@@ -3,6 +3,7 @@
 from array import array
 from contextlib import suppress
 from contextvars import ContextVar
+from copy import deepcopy
 
 import pytest
 
@@ -126,3 +127,13 @@ def test_a_list_that_the_loop_made_for_a_hook_keeps_its_other_name():
         model(0)
         load(saver, images)
         assert other_name == seen == []
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has no guard")
+def test_a_later_step_may_not_run_a_copy_of_the_model_that_was_scripted_at_once():
+    with (saver := saver_of(model := nn.Sequential(nn.PReLU()))).watching():
+        target = torch.jit.script(deepcopy(model))
+        with pytest.raises(InputError):
+            save(saver)
+            target(torch.ones(1))
+            save(saver)
