@@ -4,8 +4,10 @@ A model suspected it from reading. Another showed it on a real controller, with 
 
 **How it shows.** The cluster's folder is full, so a revocation reaches only an agent and the operator's own folder. The store is rolled back to a snapshot, and no host that is heard remembers a later change. The revoked grant then works until that agent is heard, or a command is run from that folder.
 
-**Cause.** `takes_notes` asks only for the permission to write. So the start does not [wait for every host](silent-host-knows-revocation.md), as it does with a read-only folder.
+**Cause.** `takes_notes` asked only for the permission to write. So the start did not [wait for every host](silent-host-knows-revocation.md), as it does with a read-only folder.
 
-**Not fixed.** No fix has been tried. A trial write at the start would cover a folder that is still full, but not one in which room has been made since.
+**Fixed in part.** A new leader writes a trial file of 4 KiB, and takes a folder with no room for it as read-only. The cost is that older grants then wait for every undrained host after a start of all controllers.
 
-**Test.** `test_so_it_does_if_the_clusters_folder_is_full` is expected to fail.
+**Still open** if room has been made before that start. The failed note then leaves no trace outside the store, which is rolled back, and the silent host. Waiting at every start would close it, but one dead host would then keep all grants out after a plain restart. Space that is set aside for notes would not help on a file system that copies on write. Neither was built.
+
+**Test.** `test_so_it_does_if_the_clusters_folder_is_full`. Its case in which the folder is full only at the `revoke` is expected to fail.

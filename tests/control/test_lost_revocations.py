@@ -278,10 +278,14 @@ def test_a_revocation_outlasts_a_snapshot_that_only_a_silent_host_could_tell_of(
         assert (admits(lost.bob), admits(lost.ann)) == (False, True)
 
 
-@still_open("a full folder counts as one that takes notes", "^let in")
-def test_so_it_does_if_the_clusters_folder_is_full(tmp_path, short_hearing, monkeypatch):
+@pytest.mark.parametrize(
+    "full_in",
+    [(0, 1, 2), (1, 2), pytest.param((1,), marks=still_open("that leaves no trace", "^let in"))],
+    ids=["always", "from the revoke on", "only at the revoke"],
+)
+def test_so_it_does_if_the_clusters_folder_is_full(tmp_path, short_hearing, monkeypatch, full_in):
     def open_unless_full(file, *arguments, **keywords):
-        if Path(file).parent == service.state.path:
+        if start in full_in and Path(file).parent == service.state.path:
             raise OSError(errno.ENOSPC, "No space left on device")
         return open(file, *arguments, **keywords)
 
@@ -290,13 +294,16 @@ def test_so_it_does_if_the_clusters_folder_is_full(tmp_path, short_hearing, monk
     bob = service.state.grant("bob", tmp_path / "bob")
     operators = copy_of(service.state, tmp_path / "own")
     monkeypatch.setattr(statedir, "open", open_unless_full, raising=False)
+    start = 0
     with service.running():
         send_heartbeats(service, memories, 0, 1, 2)
     snapshot = shutil.copytree(tmp_path / "data", tmp_path / "snapshot")
+    start = 1
     with service.running():
         command(operators, "revoke", "bob")
         send_heartbeats(service, memories, 0)
     restore(snapshot, tmp_path / "data")
+    start = 2
     with service.running():
         send_heartbeats(service, memories, 1, 2)
         with contextlib.suppress(Unavailable):

@@ -5,6 +5,7 @@ A *granted* folder has a credential in place of the secret. It serves for launch
 
 from __future__ import annotations
 
+import errno
 import hmac
 import ipaddress
 import os
@@ -147,8 +148,20 @@ class StateDir:
 
     def takes_notes(self) -> bool:
         if (file := self.path / REVOCATIONS).exists():
-            return file.is_file() and os.access(file, os.W_OK)
-        return os.access(self.path, os.W_OK)
+            return file.is_file() and os.access(file, os.W_OK) and not self._is_full()
+        return os.access(self.path, os.W_OK) and not self._is_full()
+
+    def _is_full(self) -> bool:
+        trial = self.path / f"trial-{secrets.token_hex(8)}"
+        try:
+            with open(trial, "xb") as file:
+                file.write(bytes(4096))  # too much to fit in an inode
+        except OSError as error:
+            return error.errno in (errno.ENOSPC, errno.EDQUOT)
+        finally:
+            with suppress(OSError):
+                trial.unlink()
+        return False
 
     def note_revocation(self, name: str, number: int) -> bool:
         """Returns whether it is on the disk. The folder may be read-only."""
