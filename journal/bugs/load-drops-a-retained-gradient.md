@@ -6,7 +6,7 @@ Found by a tester, a model that had written none of the code. Release 0.5.0 had 
 
 **Cause.** Only the gradients of leaves were saved.
 
-**Fix.** So is that of any tensor that retains one. A DTensor that the loop has made is [still saved without its gradient](load-drops-a-dtensors-gradient.md).
+**Fix.** So is that of any tensor that retains one. A DTensor that the loop has made needed [a fix of its own](load-drops-a-dtensors-gradient.md).
 
 **A bug of the first fix.** Another tester, also a model, shrank the activation after the backward pass, by `h.data = h.data.half()` or `torch.empty(0)`. The gradient no longer fitted, and the load raised `RuntimeError`. A gradient that PyTorch refuses now borrows its tensor's data while it is assigned.
 

@@ -122,7 +122,6 @@ def test_a_kept_activation_comes_back_with_its_retained_gradient(shrink):
 
 @pytest.mark.usefixtures("alone")
 @pytest.mark.parametrize("kept", ["leaf", "activation"])
-@still_open("only its shard and its placements are saved")
 def test_a_dtensor_that_the_loop_made_comes_back_with_its_gradient(kept):
     mesh = torch.distributed.init_device_mesh("cpu", (1,))
     saver = saver_of(model := nn.Identity())
@@ -132,6 +131,17 @@ def test_a_dtensor_that_the_loop_made_comes_back_with_its_gradient(kept):
     (3 * model.out).sum().backward()
     load(saver, save(saver))
     assert model.out.grad is not None and model.out.grad.to_local() == 3
+    assert model.out.requires_grad or kept != "leaf"
+
+
+@pytest.mark.usefixtures("alone")
+def test_a_partial_gradient_comes_back_unreduced():
+    tensor, mesh = torch.distributed.tensor, torch.distributed.init_device_mesh("cpu", (1,))
+    saver = saver_of(model := nn.Identity())
+    model.out = tensor.distribute_tensor(torch.ones(1), mesh).requires_grad_()
+    model.out.grad = tensor.DTensor.from_local(torch.ones(1), mesh, [tensor.Partial()])
+    load(saver, save(saver))
+    assert model.out.grad.placements == (tensor.Partial(),)
 
 
 def reading(cached_rows):

@@ -58,7 +58,7 @@ from timeweave.client.torch.folders import reduce_folder
 from timeweave.client.torch.handles import Handles, Hook
 from timeweave.client.torch.leftovers import Finished, Graphs, Iterators, drop, is_passing
 from timeweave.client.torch.originals import Originals
-from timeweave.client.torch.pickling import CANNOT_PICKLE, reduce_mesh, unpickle
+from timeweave.client.torch.pickling import CANNOT_PICKLE, clone, reduce_mesh, unpickle
 from timeweave.client.torch.snapshot import Snapshot
 from timeweave.client.torch.variables import Variable
 from timeweave.errors import InputError
@@ -263,7 +263,7 @@ class Contents:
                 old.materialize(value.shape)
             if place:
                 return loader.put(layout.local(value), place, old)
-            return value.clone() if old is None else layout.local(old).copy_(layout.local(value))
+            return clone(value) if old is None else layout.local(old).copy_(layout.local(value))
 
         tensors = [put(*record) for record in reversed(records)][::-1]  # the given ones first
 
@@ -482,9 +482,10 @@ class _Pickler(pickle.Pickler):
         self.tensors.append(tensor)
         slot, access = _Slot(len(self.tensors) - 1), access_to(Tensor)
         assert access
-        if not layout.is_plain(tensor):
+        kind = type(tensor) if layout.is_plain(tensor) else None
+        if kind is None and tensor is layout.local(tensor):
             return _of_class, (slot, None)
-        return _of_class, (slot, type(tensor)), access.read(tensor), None, None, write_tensor
+        return _of_class, (slot, kind), access.read(tensor), None, None, write_tensor
 
 
 class _DataPickler(_Pickler):

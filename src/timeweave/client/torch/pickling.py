@@ -162,3 +162,11 @@ def _sparse(indices: Tensor, values: Tensor, shape: torch.Size, is_coalesced: bo
 
 def _dtensor(local: Tensor, mesh: DeviceMesh, placements: Any, shape: Any, stride: Any) -> Tensor:
     return DTensor.from_local(local, mesh, placements, shape=shape, stride=stride)
+
+
+def clone(tensor: Tensor) -> Tensor:
+    """A partial DTensor's own `clone` would reduce it, in a call that no other rank makes."""
+    if not isinstance(tensor, DTensor):
+        return tensor.clone()
+    where = tensor.device_mesh, tensor.placements
+    return _dtensor(tensor._local_tensor.clone(), *where, tensor.shape, tensor.stride())
