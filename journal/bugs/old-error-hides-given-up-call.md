@@ -14,6 +14,8 @@ A `join` that had timed out was never aged, so it hid a later call, or answered 
 That tester also showed that the first fix made other ranks' planned reform unknown if a receive had been lost with the old error.
 The tests are `test_nothing_that_the_program_has_left_behind_answers_for_its_last_step` and `test_a_receive_that_was_lost_with_an_old_error_is_no_news_to_other_ranks`.
 
+A third tester showed that a sibling's or a thread's error still hid an unwaited call if the program reformed with no abort. Such calls now stand beside it too. With no call in flight, that error still answers, as the first call that raised.
+
 **Cost.** Each call's start takes a number from a counter. Such programs get `OutcomeUnknown` where the old answer was right by chance.
 
 **Failed try.** Adding every unseen call also added the old failed one, as a newly lost call. That made the other ranks' planned reform unknown, which `test_a_side_error_does_not_make_a_planned_reform_say_false` caught.

@@ -5,6 +5,8 @@ That began at the pickle's step 5, and not at the checkpoint of step 20.
 
 **Cause.** The pickle kept the parts' numbers, which say that an earlier run of this process made them. A checkpoint never replaces such a state.
 
-**Fix.** The pickle names its process. Any other drops the numbers, and keeps the arrays and the step.
+**Fix.** A `State` names the process that last ran it. A run in any other drops the numbers, and keeps the arrays and the step.
+
+**Failed try.** At first unpickling dropped them. A second tester (a model) passed a `State` through a pool's worker and back, and the next run replaced its change with a checkpoint.
 
 **Test.** `test_only_the_process_that_ran_a_state_holds_it_through_a_pickle`.

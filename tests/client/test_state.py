@@ -3,6 +3,7 @@
 import os
 import pickle
 from copy import deepcopy
+from unittest.mock import Mock
 
 import ml_dtypes
 import numpy as np
@@ -10,6 +11,7 @@ import pytest
 
 import timeweave
 from timeweave import InputError, State
+from timeweave.client.loop import new_keeper
 from timeweave.client.recovery import load
 from timeweave.model.custody import NOT_HELD, Number
 
@@ -122,9 +124,14 @@ def test_only_the_process_that_ran_a_state_holds_it_through_a_pickle(
 ):
     """A new launch would otherwise take it for its own earlier run's, and skip `restore`."""
     first = State({"w": np.ones(3)})
+    first.adopt()
     first.mark(Number(1, 5))
     data, pid = pickle.dumps(first), os.getpid()
+    monkeypatch.setattr(os, "getpid", lambda: pid + 1)
+    data = pickle.dumps(pickle.loads(data))  # as through a pool's worker
     monkeypatch.setattr(os, "getpid", lambda: pid + in_another_process)
     state = pickle.loads(data)
-    assert state.number == (NOT_HELD if in_another_process else first.number)
+    group = Mock(members=[0], rank=0, generation=2, _identity=Mock(size=1))
+    new_keeper(group, state, 0, is_founder=True, has_restore=True)
+    assert state.number == (NOT_HELD if in_another_process else Number(2, 5))
     assert state.step == 5 and not state.is_torn and state["w"].all()

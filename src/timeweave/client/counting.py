@@ -51,16 +51,18 @@ class Meant(NamedTuple):
 
         waits = (Entry(it, it.awaited, it.met.waited) for it, _ in books if it.awaited > it.seen)
         awaited = list(filter(is_news, waits))
-        if not (is_past or met.is_answered):
-            return cls(entries + [it for it in awaited if it.order > last_error], False, gave_up)
         has_just_waited = any(each.order > last_start for each in awaited)
+        unseen = (Entry(it, number) for both in books for it in both for number in it.unseen())
+        others = [] if has_just_waited else list(filter(is_news, unseen))
+        since = others if last_start > last_error else []
+        if not (is_past or met.is_answered):
+            later = [each for each in awaited if each.order > last_error]
+            return cls(entries + later + since, False, gave_up)
         if has_just_waited and not entries:
             return cls(awaited, gave_up=True)
         if not (is_past or gave_up):
-            return cls(entries + awaited)
-        unseen = (Entry(it, number) for both in books for it in both for number in it.unseen())
-        others = () if has_just_waited else filter(is_news, unseen)
-        return cls([*entries, *awaited, *others], True, gave_up)
+            return cls(entries + awaited + since)
+        return cls(entries + awaited + others, True, gave_up)
 
     @property
     def has_lost_a_call(self) -> bool:

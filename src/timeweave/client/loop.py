@@ -215,6 +215,7 @@ def new_keeper(
     group: Group, state: State, launched_as: int, is_founder: bool, has_restore: bool
 ) -> Keeper:
     """Rule 1, for a state that is new to this launch."""
+    state.adopt()
     keeper = Shards(state) if state.sections else Replicas(state)
     if not (state.keeper and state.keeper.has_moved):  # else its arrays are that other rank's
         state.rank = launched_as

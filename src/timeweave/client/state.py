@@ -198,6 +198,7 @@ class State(Mapping[str, np.ndarray]):
     """
 
     __eq__, __hash__ = object.__eq__, object.__hash__  # a mapping's would compare arrays
+    _process = ""  # which last ran it
 
     def __init__(
         self,
@@ -265,14 +266,7 @@ class State(Mapping[str, np.ndarray]):
 
     def __getstate__(self) -> dict[str, Any]:
         """A copy of it belongs to no launch."""
-        return vars(self) | {"keeper": None, "_process": this_process()}
-
-    def __setstate__(self, fields: dict[str, Any]) -> None:
-        """Another process's runs are none of this one's, so there it counts as a new State."""
-        vars(self).update(fields)
-        if fields.get("_process") != this_process():
-            self.mark(NOT_HELD)
-            self.written = frozenset()
+        return vars(self) | {"keeper": None}
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._parts)
@@ -296,6 +290,12 @@ class State(Mapping[str, np.ndarray]):
             part.number = number
         if number != NOT_HELD:
             self._step, self.is_torn = number.step, False
+
+    def adopt(self) -> None:
+        """Another process's runs are none of this one's, so after those it counts as new."""
+        if self._process != this_process():
+            self.mark(NOT_HELD)
+            self.written, self._process = frozenset(), this_process()
 
     def pass_over(self, steps: int | None) -> None:
         """The job has made these steps without this process."""

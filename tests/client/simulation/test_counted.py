@@ -337,7 +337,7 @@ def test_nor_does_an_old_error_in_a_subgroup_hide_that_call(old_error, waited):
         assert stage.results(stage.launch(work, range(2)))[0] is not False
 
 
-@pytest.mark.parametrize("ending", ["join", "unseen", "no call"])
+@pytest.mark.parametrize("ending", ["join", "unseen", "unseen, with no abort", "no call"])
 @pytest.mark.parametrize("past", ["sibling's error", "thread's error", "lost join", "late join"])
 def test_nothing_that_the_program_has_left_behind_answers_for_its_last_step(
     past, ending, monkeypatch
@@ -364,7 +364,8 @@ def test_nothing_that_the_program_has_left_behind_answers_for_its_last_step(
             pending = steps.start.barrier()
             assert not (ending == "join" and pending.join(1))
         stage.sleep(6)
-        steps.abort()
+        if ending != "unseen, with no abort":
+            steps.abort()
         return verdict(group.reform())
 
     with staged(2) as stage:

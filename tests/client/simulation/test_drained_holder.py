@@ -40,7 +40,9 @@ def test_a_spare_that_restarts_in_its_first_step_gets_the_drained_hosts_state(pa
     with sharded(hosts=1, per_host=per_host, parts=parts) as job:
         step = move(job)
         strike(job, "kill", "h1", 2)
-        require(next_step(job) == ("h1", step), "the job went back")
+        saved, went_on = job.checkpoint[0], next_step(job)
+        assert went_on in (("h1", saved), ("h1", step))
+        require(went_on == ("h1", step), "the job went back")
         job.make_steps(3)
         assert not any(rank.end for rank in job.ranks)
 
