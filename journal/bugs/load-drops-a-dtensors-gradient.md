@@ -4,7 +4,7 @@ Found by the model that fixed [the same for plain tensors](load-drops-a-retained
 
 **Cause.** Only a plain tensor was pickled with its fields. Of a DTensor the image had the shard and its placements.
 
-**Fix.** A DTensor is pickled with the same fields. So one with an attribute that cannot be saved is now refused, as a plain tensor is.
+**Fix.** A DTensor is pickled with the same fields. So one with an attribute that cannot be saved is now refused, as a plain tensor is. A tester (a model) met that with a hook that writes to a file, which 0.5.0 ran. The changelog has the upgrade step: the old bug was silent.
 
 **A failed try.** That alone made a load hang on two ranks. The gradient of a replicated leaf can be partial, and PyTorch's `clone` reduces a partial DTensor, in a call that the other rank did not make. A load now clones only the shard.
 

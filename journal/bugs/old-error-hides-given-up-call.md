@@ -16,6 +16,6 @@ The tests are `test_nothing_that_the_program_has_left_behind_answers_for_its_las
 
 A third tester showed that a sibling's or a thread's error still hid an unwaited call if the program reformed with no abort. Such calls now stand beside it too. With no call in flight, that error still answers, as the first call that raised.
 
-**Cost.** Each call's start takes a number from a counter. Such programs get `OutcomeUnknown` where the old answer was right by chance.
+**Cost.** Each call's start takes a number from a counter. Such programs get `OutcomeUnknown` where the old answer was right by chance. A fourth tester showed one: the error's handler starts a call in a healthy subgroup, and does not wait for it. Waiting for it, or asking the error's own `counted`, avoids that.
 
 **Failed try.** Adding every unseen call also added the old failed one, as a newly lost call. That made the other ranks' planned reform unknown, which `test_a_side_error_does_not_make_a_planned_reform_say_false` caught.

@@ -144,6 +144,18 @@ def test_a_partial_gradient_comes_back_unreduced():
     assert model.out.grad.placements == (tensor.Partial(),)
 
 
+@still_open("only a plain tensor is saved with its place in memory")
+@pytest.mark.usefixtures("alone")
+def test_a_dtensor_that_the_loop_made_still_shares_its_weights_memory():
+    mesh, model = torch.distributed.init_device_mesh("cpu", (1,)), nn.Identity()
+    model.weight = nn.Parameter(torch.distributed.tensor.distribute_tensor(torch.ones(1), mesh))
+    saver = saver_of(model)
+    model.watched = [model.weight.data]
+    load(saver, save(saver))
+    model.weight.data += 1
+    assert model.watched[0].to_local() == 2
+
+
 def reading(cached_rows):
     (model := nn.Identity()).register_forward_hook(lambda *_: cached_rows[0])
     return model, saver_of(model)
@@ -188,3 +200,15 @@ def test_a_copy_of_the_model_that_a_later_step_pickles_does_not_need_timeweave()
         best = copy.deepcopy(model)
         save(saver)
         assert b"timeweave" not in pickle.dumps(best)
+
+
+@still_open("only a plain tensor is saved with its place in memory")
+@pytest.mark.usefixtures("alone")
+def test_two_dtensors_that_the_loop_made_still_share_their_memory():
+    mesh = torch.distributed.init_device_mesh("cpu", (1,))
+    saver = saver_of(model := nn.Identity())
+    model.first = torch.distributed.tensor.distribute_tensor(torch.ones(1), mesh)
+    model.second = model.first.detach()
+    load(saver, save(saver))
+    model.first += 1
+    assert model.second.to_local() == 2
