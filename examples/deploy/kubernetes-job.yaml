@@ -23,7 +23,7 @@ spec:
                 matchLabels: {app: hello}
       containers:
         - name: rank
-          image: timeweave:0.6.0
+          image: timeweave:0.7.0
           command:
             - python
             - -c
