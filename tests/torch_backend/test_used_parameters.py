@@ -39,9 +39,8 @@ def test_ddp_sees_it_and_the_programs_hooks_do_not(model):
 
 
 def test_an_optimizer_whose_step_makes_calls_is_refused(model):
-    from torch.distributed.optim import ZeroRedundancyOptimizer
-
     from timeweave.client.torch.saving import Saver
+    from torch.distributed.optim import ZeroRedundancyOptimizer
 
     optimizer = ZeroRedundancyOptimizer(model.parameters(), torch.optim.Adam)
     with pytest.raises(ValueError, match=r"state\['zero'\] is a ZeroRedundancyOptimizer"):
