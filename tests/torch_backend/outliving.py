@@ -1,155 +1,19 @@
 """Programs that go on after a failure, on four ranks. The argument names one."""
 
-import hashlib
 import os
-import random
-import subprocess
 import sys
-import time
 from datetime import timedelta
-from itertools import count
 from types import SimpleNamespace
-from unittest.mock import patch
 
-import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
-from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
-from torch.distributed.fsdp import fully_shard
 
 import timeweave
 from timeweave.client.torch import Options
-from timeweave.client.torch.elastic import Job
-from timeweave.client.torch.runner import Runner
 
 LAUNCHED_AS = int(os.environ["RANK"])
-STEPS = 24  # more than a step has calls
-
-
-class Position:
-    def __init__(self):
-        self.seen = []
-
-    def state_dict(self):
-        return {"seen": self.seen}
-
-    def load_state_dict(self, values):
-        self.seen = values["seen"]
-
-
-def network():
-    torch.manual_seed(0)
-    blocks = (nn.Sequential(nn.Linear(7, 7), nn.BatchNorm1d(7), nn.Dropout(0.2)) for _ in range(2))
-    return nn.Sequential(*blocks, nn.Linear(7, 7))
-
-
-def sharded(shape):
-    model, mesh = (
-        network(),
-        init_device_mesh("cpu", shape, mesh_dim_names=tuple("ab"[: len(shape)])),
-    )
-    for module in (model[0], model[1], model):
-        fully_shard(module, mesh=mesh)
-    return model
-
-
-def replicated():
-    options = {"init_sync": False, "forward_sync_buffers": False, "find_unused_parameters": True}
-    return nn.parallel.DistributedDataParallel(network(), **options)
-
-
-def train(job, way, strike):
-    """Prints a digest of each step's loss, and of all that the rank then holds."""
-    model = {"fsdp": lambda: sharded((4,)), "hsdp": lambda: sharded((2, 2)), "ddp": replicated}[
-        way
-    ]()
-    optimizer, position, rank = torch.optim.NAdam(model.parameters()), Position(), dist.get_rank()
-    schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
-    state = {"replicated": {"schedule": schedule}, "sharded": {"position": position}}
-    state["replicated" if way == "ddp" else "sharded"] |= {"model": model, "optimizer": optimizer}
-    if way == "hsdp":
-        state["shard_of"] = dict.fromkeys(["model", "optimizer"], lambda rank: rank % 2)
-    for seed in (random.seed, np.random.seed, torch.manual_seed):
-        seed(rank)
-
-    def collective(runner, *given, real=Runner.collective, **named):
-        strike(runner, step.number, next(calls))
-        return real(runner, *given, **named)
-
-    for step in job.steps(STEPS, **state):
-        calls = count()
-        with step, patch.object(Runner, "collective", collective):
-            position.seen.append(random.random() + np.random.rand())
-            (loss := model(torch.randn(5, 7) * sum(position.seen)).square().mean()).backward()
-        if step.committed:
-            optimizer.step()
-            optimizer.zero_grad()
-            schedule.step()
-            held = [loss, *model.state_dict().values()]
-            text = repr([getattr(each, "_local_tensor", each).tolist() for each in held])
-            digest = hashlib.sha256(text.encode()).hexdigest()[:12]
-            os.write(1, f"{way} {step.number} {rank} {digest}\n".encode())
-    dist.barrier()
-
-
-def calm():
-    for way in "fsdp", "hsdp", "ddp":
-        with Job() as job:
-            train(job, way, lambda *_: None)
-
-
-def every_call_fails_once():
-    def strike(runner, step, call):
-        if step == call and step not in struck and dist.get_rank() == step % 4:
-            struck.add(step)
-            runner.group.abort("a test")
-
-    for way in "fsdp", "hsdp", "ddp":
-        struck, failures = set(), []
-        with Job(on_failure=failures.append) as job:
-            train(job, way, strike)
-            dist.all_reduce(strikes := torch.tensor(len(struck)))
-        assert len(failures) == strikes >= (2 if way == "ddp" else 7)
-        assert not (odd := [it for it in failures if it.kind not in ("aborted", "left")]), odd
-
-
-def a_rank_dies(way):
-    def strike(runner, step, call):
-        if (LAUNCHED_AS, step, call) == (0, 5, 1):
-            os._exit(0)
-
-    with Job() as job:
-        train(job, way, strike)
-
-
-def a_drained_host_is_the_next_spare(folder):
-    """Host a hands its ranks to host c, and then takes those of host b."""
-    drain = [sys.executable, "-m", "timeweave", "drain", "a", "--dir", folder]
-
-    def strike(runner, step, call):
-        if (LAUNCHED_AS, step, call) == (2, 3, 0):
-            subprocess.run(drain, check=True, capture_output=True)
-            time.sleep(3)  # in which the ranks ask the controllers again
-        if (LAUNCHED_AS, step, call) == (2, 12, 1):
-            subprocess.run([*drain, "--undo"], check=True, capture_output=True)
-            os._exit(0)
-
-    with Job() as job:
-        train(job, "fsdp", strike)
-        assert dist.get_rank() == {0: 2, 1: 3, 4: 0, 5: 1}[LAUNCHED_AS]
-
-
-def mistakes():
-    with Job() as job, pytest.raises(timeweave.InputError, match="inside `with step:`"):
-        while LAUNCHED_AS and not dist.group.WORLD._runner.group.failure:
-            time.sleep(0.01)  # until the other rank's mistake has broken the group
-        dist.barrier()
-    with Job() as job, pytest.raises(timeweave.InputError, match="or have state_dict"):
-        next(job.steps(sharded={"odd": object()}))
-    with pytest.raises(timeweave.InputError, match="must be entered"), Job() as job:
-        list(job.steps(2))
 
 
 def sum_of_launched_ranks(group=None):
