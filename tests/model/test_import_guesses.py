@@ -101,6 +101,67 @@ def test_a_node_that_lacks_a_label_joins_its_rack_or_is_named(read):
     assert "g1" in read(nodes("ezr", "e?r", "eyr"), *RATES)[1]
 
 
+def cloud(spine, leaf, **more):
+    """Sixteen nodes of one zone, under four leaves and two spines."""
+    zone = {"topology.kubernetes.io/region": "north", "topology.kubernetes.io/zone": "north-1"}
+    labels = (
+        {**zone, spine: f"spine{n // 8}", leaf: f"leaf{n // 4}", "kubernetes.io/hostname": f"g{n}"}
+        | {key: value(n) for key, value in more.items()}
+        for n in range(16)
+    )
+    items = [{"metadata": {"name": f"g{n}", "labels": own}} for n, own in enumerate(labels)]
+    return json.dumps({"items": items})
+
+
+def switches_of_hosts(links):
+    return {host: switch for host, switch, _ in map(str.split, links) if host.startswith("g")}
+
+
+LEAVES = {f"g{n}": f"leaf{n // 4}" for n in range(16)}
+
+
+@pytest.mark.parametrize(
+    "labels",
+    [
+        ("oci.oraclecloud.com/rdma.network_block_id", "oci.oraclecloud.com/rdma.local_block_id"),
+        ("ib.coreweave.cloud/superpod", "ib.coreweave.cloud/leafgroup"),
+        ("backend.coreweave.cloud/superpod", "backend.coreweave.cloud/leafgroup"),
+        ("topology.nebius.com/tier-2", "topology.nebius.com/tier-1"),
+    ],
+)
+def test_a_clouds_own_labels_outrank_its_zones(read, labels):
+    links, notes = read(cloud(*labels), *RATES)
+    assert switches_of_hosts(links) == LEAVES and "divide the nodes" not in notes
+    trunks = {tuple(it.split()[:2]) for it in links if it.startswith("leaf")}
+    assert trunks == {(f"leaf{n}", f"spine{n // 2}") for n in range(4)}
+
+
+def test_a_zone_is_not_taken_for_a_switch_if_unknown_labels_divide_it(read):
+    text = cloud("example.com/pod", "example.com/tor")
+    links, error = read(text, *RATES)
+    assert links is None and "example.com/tor (4 values), example.com/pod (2 values)" in error
+    links, _ = read(text, *RATES, "--labels", "example.com/pod,example.com/tor")
+    assert switches_of_hosts(links) == LEAVES
+
+
+def test_a_zone_that_nothing_divides_is_one_switch(read):
+    assert switches_of_hosts(read(nodes("ez?", "ez?"), *RATES)[0]) == {"g0": "z", "g1": "z"}
+
+
+def test_an_unknown_tier_beside_known_ones_is_named(read):
+    text = cloud("example.com/pod", "topology.kubernetes.io/rack", twin=lambda n: f"t{n // 4}")
+    links, notes = read(text, *RATES)
+    assert switches_of_hosts(links) == LEAVES
+    assert "example.com/pod (2 values)" in notes and "twin" not in notes
+
+
+def test_nodes_whose_place_the_cloud_does_not_know_share_no_switch(read):
+    tiers = (f"oci.oraclecloud.com/rdma.{it}_block_id" for it in ("network", "local"))
+    text = cloud(*tiers).replace("leaf3", "no-imds-data").replace("spine1", "no-imds-data")
+    links, notes = read(text, *RATES)
+    assert len(switches_of_hosts(links)) == 12 and "not given: g[12-15]" in notes
+
+
 def test_a_host_may_have_a_chassis_id_for_each_port_and_hear_itself(read):
     machines = {f"leaf{n}": [heard("swp1", "g", n, f"eth{n}")] for n in (1, 2)}
     machines["g"] = [heard(f"eth{n}", f"leaf{n}", 10 + n, "swp1") for n in (1, 2, 3)]

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -12,6 +12,8 @@ from timeweave.model.documents import convert, first_repeat, require, unknown
 from timeweave.model.importers.survey import Cable, Survey, brief, natural_order, unused_name
 from timeweave.model.limits import MAX_HOSTS
 
+# These say where a node stands, and not what it is cabled to.
+AREAS = [f"topology.kubernetes.io/{tier}" for tier in ("region", "zone")]
 # The first family that a node has is used. Each lists its labels from the top of the tree down.
 LABEL_FAMILIES = (
     [f"fabric.topograph.run/tier-{tier}" for tier in range(7, -1, -1)],
@@ -21,8 +23,19 @@ LABEL_FAMILIES = (
     ],
     [f"topology.k8s.aws/network-node-layer-{layer}" for layer in range(1, 5)],
     [f"cloud.google.com/gce-topology-{tier}" for tier in ("block", "subblock")],
-    [f"topology.kubernetes.io/{tier}" for tier in ("region", "zone", "rack")],
+    [
+        f"oci.oraclecloud.com/rdma.{tier}_id"
+        for tier in ("hpc_island", "network_block", "local_block")
+    ],
+    *(
+        [f"{network}.coreweave.cloud/{tier}" for tier in ("fabric", "superpod", "leafgroup")]
+        for network in ("backend", "ib")
+    ),
+    [f"topology.nebius.com/{tier}" for tier in ("gpu-cluster-id", "tier-3", "tier-2", "tier-1")],
+    [*AREAS, "topology.kubernetes.io/rack"],
 )
+NO_VALUE = "no-imds-data"  # what Oracle's labeler writes where it does not know a node's place
+MOST_NAMED_LABELS = 8
 Place = tuple[str, ...]  # a node's value for each label of a family, or an empty one
 
 
@@ -66,18 +79,26 @@ def read_kubernetes(document: Any, labels: Sequence[str]) -> Survey:
     require(not nodes.metadata.get("continue"), "it is only one page of the nodes")
     for item in nodes.items:
         require(item.kind == "Node", f"it lists a {item.kind[:40]}; use `kubectl get nodes`")
-    present = {label for node in nodes.items for label in node.metadata.labels}
+    values = [_stated(node.metadata.labels) for node in nodes.items]
+    present = set().union(*values)
     for label in labels:
         if label not in present:
             raise unknown("label", label, present)
-    families = [labels] if labels else LABEL_FAMILIES
-    family = next(filter(None, ([it for it in each if it in present] for each in families)), None)
-    require(family, "no node has a known topology label; name yours with --labels")
-    assert family
-    given = [(it.metadata.name, _values(it.metadata.labels, family)) for it in nodes.items]
+    known = ([it for it in each if it in present] for each in LABEL_FAMILIES)
+    family = labels or next(filter(None, known), [])
+    unused = "" if labels else _other_groupings(values, family)
+    require(
+        labels or (family and not (unused and set(family) <= set(AREAS))),
+        "no node has a known label for its switch; name yours with --labels"
+        + f". These labels divide the nodes: {unused}" * bool(unused),
+    )
+    names = [node.metadata.name for node in nodes.items]
+    given = [(name, _place(own, family)) for name, own in zip(names, values, strict=True)]
     places = _completed({place for _, place in given})
     survey = _tree([(name, [*filter(None, places[place])]) for name, place in given])
     survey.notes.append(f"the switches are the values of {', '.join(family)}")
+    if unused:
+        survey.notes.append(f"these divide the nodes too; use --labels if any is a tier: {unused}")
     odd = sorted(
         (it for it in given if any(it[1]) > all(it[1])), key=lambda it: natural_order(it[0])
     )
@@ -88,8 +109,42 @@ def read_kubernetes(document: Any, labels: Sequence[str]) -> Survey:
     return survey
 
 
-def _values(labels: Mapping[str, Any], family: Sequence[str]) -> Place:
-    return tuple(str(labels.get(label) or "") for label in family)
+def _stated(labels: Mapping[str, Any]) -> dict[str, str]:
+    return {key: str(value) for key, value in labels.items() if value not in (None, "", NO_VALUE)}
+
+
+def _place(labels: Mapping[str, str], family: Sequence[str]) -> Place:
+    return tuple(labels.get(label, "") for label in family)
+
+
+def _other_groupings(nodes: Sequence[Mapping[str, str]], family: Sequence[str]) -> str:
+    """Names the labels that group the nodes as no tier of the family does, finest first.
+
+    Any of them may be a tier of the fabric, and nothing in the file says which.
+    """
+    columns: dict[str, dict[int, str]] = defaultdict(dict)
+    for number, labels in enumerate(nodes):
+        for label, value in labels.items():
+            columns[label][number] = value
+    tiers = [
+        _groups(enumerate(_place(it, family[: n + 1]) for it in nodes)) for n in range(len(family))
+    ]
+    counts = {}
+    for label in columns.keys() - {*family, *AREAS}:
+        groups = _groups(columns[label].items())
+        if 1 < len(groups) < len(columns[label]) and not any(groups <= it for it in tiers):
+            counts[label] = len(groups)
+    ranked = sorted(counts, key=lambda label: (-counts[label], label))
+    named = [f"{label[:100]} ({counts[label]} values)" for label in ranked[:MOST_NAMED_LABELS]]
+    return ", ".join(named) + f" and {len(ranked) - len(named)} more" * (len(ranked) > len(named))
+
+
+def _groups(values: Iterable[tuple[int, object]]) -> set[tuple[int, ...]]:
+    """The numbers of the nodes that share each value."""
+    sharing = defaultdict(list)
+    for number, value in values:
+        sharing[value].append(number)
+    return set(map(tuple, sharing.values()))
 
 
 def _completed(places: set[Place]) -> dict[Place, Place]:
