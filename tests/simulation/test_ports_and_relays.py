@@ -72,6 +72,23 @@ def test_steps_go_round_a_port_that_rejects_connections(cable, monkeypatch):
     assert not any(finish(job))
 
 
+@pytest.mark.parametrize("for_s", [0.3, 5])
+@pytest.mark.parametrize("victim", range(3))
+def test_resets_at_a_hosts_only_port_cost_only_time(victim, for_s, monkeypatch):
+    accept = Connection._on_syn
+
+    def on_syn(connection):
+        is_rejected = connection.target is network.hosts[victim] and network.now < for_s
+        connection.close(errno.ECONNREFUSED) if is_rejected else accept(connection)
+
+    monkeypatch.setattr(Connection, "_on_syn", on_syn)
+    hosts = tuple(Host(f"h{n}") for n in range(3))
+    star = Topology(hosts, tuple(Link(it.name, "s", GBPS) for it in hosts), (Switch("s"),))
+    network = (job := start(star, "all-to-all", 20_000, steps=30)).network
+    assert not any(finish(job))
+    assert network.now > for_s
+
+
 def test_a_death_is_still_noticed_at_once_though_the_other_port_is_cut():
     network = (job := on_two_rails()).network
     network.factor[2:4] = 0, 0

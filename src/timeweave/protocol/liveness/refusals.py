@@ -1,6 +1,6 @@
 """Tells an agent that has stopped from a port that rejects connections, as a firewall may.
 
-Where either host has another port, scouts go by each. The agent is dead only if none returns.
+After a refusal, scouts go to that host by each port. The agent is dead only if none returns.
 A paused agent returns none, but its kernel accepts connections, and that counts as much.
 """
 
@@ -33,7 +33,7 @@ class Refusals:
         site, now = self._site, self._clock.now()
         if host in self._refused_s:
             return
-        if len(paths := self._by_each_port(host)) < 2:
+        if not (paths := self._by_each_port(host)):
             self._on_stopped(host, now)
             return
         self._refused_s[host], fabric = now, site.fabric
