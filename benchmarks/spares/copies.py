@@ -13,7 +13,7 @@ import os
 import sys
 import tempfile
 import time
-from itertools import product
+from itertools import count, product
 from pathlib import Path
 
 import click
@@ -24,6 +24,7 @@ from benchmarks.clusters import leaf_spine
 from timeweave.testbed import api
 
 WARM_STEPS, STEPS = 5, 10
+LAUNCHES = count()  # since each makes one run
 
 
 def noise(size_bytes: int) -> np.ndarray:
@@ -44,9 +45,8 @@ def median_step_s(sent_bytes: int, layers: int, computing_s: float, shard_bytes:
             group.broadcast(median_s)
 
     state = timeweave.State(sharded={"own": noise(shard_bytes)} if shard_bytes else None)
-    timeweave.run(
-        state, compute, lambda *_: ends_s.append(time.monotonic()), WARM_STEPS + STEPS + 1
-    )
+    steps, launch = WARM_STEPS + STEPS + 1, f"copies {next(LAUNCHES)}"
+    timeweave.run(state, compute, lambda *_: ends_s.append(time.monotonic()), steps, launch=launch)
     return median_s[0]
 
 

@@ -1,4 +1,4 @@
-"""`run`, and the two loops of docs/client.md as printed, on real agents and controllers."""
+"""`run`, and the manual's two loops as printed, on real agents and controllers."""
 
 import sys
 import time
@@ -10,6 +10,7 @@ import pytest
 import timeweave
 from tests.client.ranks import Job, star, succeed
 from tests.docs.pages import ROOT, printed
+from timeweave.client import loop
 from timeweave.model.faults import Fault
 from timeweave.testbed import api
 
@@ -53,6 +54,7 @@ def test_all_end_with_one_state_though_a_rank_is_replaced_and_an_agent_restarts(
         def crash_and_return(process):
             with pytest.raises(Crash):
                 run(process, before_step)
+            loop.launches_run.clear()  # as in a new process
             return run(process, restart_an_agent)
 
         with ThreadPoolExecutor(3) as threads:
@@ -66,7 +68,7 @@ def test_all_end_with_one_state_though_a_rank_is_replaced_and_an_agent_restarts(
 @pytest.mark.cluster
 def test_the_manuals_loops_run_as_printed(tmp_path):
     example = ROOT / "examples" / "elastic.py"
-    assert example.read_text().strip().endswith(printed("docs/client.md", "elastic.py").strip())
+    assert example.read_text().strip().endswith(printed("docs/elastic.md", "elastic.py").strip())
 
     def shrink(group):
         def apply(total):

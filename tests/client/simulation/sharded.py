@@ -133,7 +133,7 @@ class Holder(Freezable):
         require(state.step >= job.latest - 1, "the job went back by more than a step")
         if state.step % CHECKPOINT_EVERY == 0:
             job.checkpoint = state.step, history
-        job.present = group.hosts
+        job.present, self.group = group.hosts, group
         return (31 * history + group.generation + 1) % 1_000_003
 
     def apply(self, state: timeweave.State, history: int) -> None:

@@ -11,9 +11,7 @@ from tests.client.simulation.kernel import OWNER
 from tests.client.simulation.programs import Script, keywords, staged
 from tests.client.simulation.sharded import sharded, strike
 from tests.client.simulation.test_run import Launch, add_up, between_parts, parts
-from tests.client.simulation.test_spares import ends_of, lose_a_host_before_its_copy_has_arrived
-from tests.open_bugs import still_open
-from tests.simulation.job import require
+from tests.client.simulation.test_spares import ends_of
 from timeweave import CollectiveError, State, StateError
 from timeweave.client.shards import choose_wards
 from timeweave.client.state import Part
@@ -202,10 +200,28 @@ def test_a_shard_that_changes_its_shape_is_refused():
         assert isinstance(end, StateError) and "state['w'] has changed" in str(end)
 
 
-@still_open("the step's result was lost with its only holder", "^it went back by 1$")
-def test_no_step_of_a_sharded_job_is_applied_twice():
-    steps = lose_a_host_before_its_copy_has_arrived()
-    require(not steps, f"it went back by {steps}")
+@pytest.mark.parametrize("seed", range(3))
+def test_the_state_has_each_step_once_though_apply_is_repeated(seed):
+    def main(rank):
+        def apply(state, _):
+            state["tally"][state.step] += 1
+            state["own"] += 10**state.step
+            applied.append((state.rank, state.step))
+            if applied[-1] == (1, 3) and applied.count((1, 3)) == 1:
+                stage.cluster.world.after(0, stage.kill, 1, scripts[1])
+                stage.sleep(1)
+
+        own = State({"tally": np.zeros(6, int)}, {"own": np.full(1, rank * 10**6)})
+        given = keywords(stage.cluster, rank, 4, rank) | {"spares": 1}
+        timeweave.run(own, add_up, apply, 6, **given)
+        return own.rank, own["tally"].tolist(), own["own"].item()
+
+    with staged(4, seed) as stage:
+        applied = []
+        scripts = [Script(stage.cluster, lambda rank=rank: main(rank)) for rank in range(4)]
+        ends = stage.results([scripts[0], scripts[3], scripts[2]])
+    assert ends == [(rank, [1] * 6, rank * 10**6 + 111_111) for rank in range(3)]
+    assert applied.count((0, 3)) == 2
 
 
 @pytest.mark.parametrize("wrong", ["shape", "steps"])
@@ -352,24 +368,6 @@ def test_copies_wait_as_long_as_the_group_does():
         failures = []
         scripts = [Script(stage.cluster, lambda rank=rank: main(rank)) for rank in range(2)]
         assert stage.results(scripts) == [None] * 2 and not failures
-
-
-def test_a_drain_moves_a_job_of_one_host_to_its_spare():
-    with sharded(hosts=1) as job:
-        strike(job, "drain", "h0")
-        assert job.run(30, lambda: job.present == ("h1",))
-
-
-@pytest.mark.parametrize("per_host", [1, 2])
-@pytest.mark.parametrize("fault", [(), ("kill", "h1"), ("exit", "h1"), ("freeze", "h0")], ids=str)
-def test_it_moves_there_and_back_through_a_fault_in_the_handover(fault, per_host):
-    with sharded(hosts=1, per_host=per_host) as job:
-        job.at_next("fetch", fault and (lambda: strike(job, *fault, 40)))
-        for old, new in ("h0", "h1"), ("h1", "h0"):
-            job.cluster.drained.clear()
-            job.cluster.drained.add(old)
-            assert job.run(120, lambda new=new: job.present == (new,) * per_host)
-            job.make_steps(3)
 
 
 def test_a_drained_host_keeps_its_ranks_if_the_spare_does_not_fit():

@@ -46,7 +46,7 @@ def test_a_spare_outlasts_the_absence_of_all_ranks(kind, for_s):
 
 
 @pytest.mark.parametrize("per_host", [1, 2])
-@pytest.mark.parametrize(("hosts", "move"), [(2, "kill"), (2, "drain"), (1, "drain")])
+@pytest.mark.parametrize(("hosts", "move"), [(2, "kill"), (2, "drain")])
 def test_a_job_goes_on_if_all_members_restart_after_a_spare_has_taken_a_rank(hosts, move, per_host):
     with sharded(hosts=hosts, per_host=per_host, parts=("own",)) as job:
         strike(job, move, "h0")
@@ -75,18 +75,18 @@ def test_a_spare_outlasts_members_that_start_long_after_their_new_agents():
 
 
 def test_a_place_whose_processes_restart_in_turn_is_not_split_with_a_drained_host():
-    with sharded(hosts=1, per_host=2, parts=("own",)) as job:
+    with sharded(hosts=2, per_host=2, parts=("own",)) as job:
         strike(job, "drain", "h0")
         assert job.run(30, lambda: "h0" not in job.present)
         job.make_steps(2)
         job.may_load = True
         for rank in job.ranks[2:]:
             job.end(rank)
-        for rank in 2, 3:
+        for rank in 2, 3, 4, 5:
             job.run(5)
             job.ranks[rank] = job.new_rank(rank)
         job.make_steps(3, within_s=30)
-        assert job.present == ("h1", "h1")
+        assert job.present == ("h2", "h2", "h1", "h1")
 
 
 @pytest.mark.parametrize("for_s", [12, 60])

@@ -1,10 +1,8 @@
 """How soon the survivors go on, if a second fault falls between their error and their reform."""
 
-import numpy as np
 import pytest
 
-import timeweave
-from tests.client.simulation.programs import Script, keywords, staged
+from tests.client.simulation.programs import staged
 from tests.client.simulation.test_programs import fails
 from tests.client.simulation.test_unseen_crash import SOON_S
 from tests.open_bugs import still_open
@@ -76,26 +74,3 @@ def test_nor_has_a_cut_or_a_crash_after_a_ranks_exit(second, with_leader):
 @pytest.mark.parametrize("second", [kill_agent, kill_host])
 def test_a_crash_during_an_election_is_not_taken_for_a_pause(second):
     survivors_go_on_soon("rank", second, with_leader=True)
-
-
-@still_open(
-    "a reform that follows no failure allows for a pause of 15 s, whatever the limit",
-    "^the job stood still",
-)
-def test_a_short_limit_on_silence_holds_between_two_runs():
-    def main(rank):
-        state = timeweave.State({"n": np.zeros(1)})
-        given = keywords(stage.cluster, rank, 4, rank) | {"silence_s": 2}
-        for steps in 1, 2:
-            timeweave.run(state, lambda group, _: group.barrier(), lambda *_: None, steps, **given)
-            rested.add(rank)
-            stage.sleep(steps == 1)
-
-    with staged(4) as stage:
-        rested = set()
-        scripts = [Script(stage.cluster, lambda rank=rank: main(rank)) for rank in range(4)]
-        assert stage.kernel.run(30, lambda: len(rested) == 4)
-        freeze(stage, scripts.pop(2))
-        frozen_s = stage.kernel.now()
-        assert stage.results(scripts, 30) == [None] * 3
-        require(stage.kernel.now() < frozen_s + SOON_S, "the job stood still for 20 s")

@@ -407,18 +407,17 @@ def test_many_replacements_of_several_ranks_get_a_state_of_many_pieces(monkeypat
     assert end["strided"] == parts(0)["first"].T[::2].tolist() and end["sums"][-1] == 8
 
 
-def test_a_program_may_run_twice_and_connect_too():
+def test_a_program_may_run_and_connect_too():
     def main(given):
         sizes = []
-        for _ in range(2):
-            timeweave.run(State(), add_up, lambda _, total: sizes.append(total), 2, **given)
+        timeweave.run(State(), add_up, lambda _, total: sizes.append(total), 2, **given)
         with timeweave.connect(**given) as group:
             return [*sizes, add_up(group, None)]
 
     with staged(2) as stage:
         every = [keywords(stage.cluster, rank, 2, rank) for rank in range(2)]
         scripts = [Script(stage.cluster, lambda given=given: main(given)) for given in every]
-        assert stage.results(scripts) == [[2] * 5] * 2
+        assert stage.results(scripts) == [[2] * 3] * 2
 
 
 REMOVED = {
@@ -460,18 +459,6 @@ def test_all_ranks_or_none_pass_restore():
     with staged(3) as stage:
         for error in Launch(stage).start(0, restore=lambda _: 7).start(1, 2).results():
             assert isinstance(error, StateError) and "only some ranks" in str(error)
-
-
-def test_a_second_run_goes_on_from_the_states_step():
-    def main(rank):
-        own = State({"sums": np.zeros(6, np.int64)})
-        for steps in (3, 6):
-            timeweave.run(own, add_up, record, steps, **keywords(stage.cluster, rank, 2, rank))
-        return own["sums"].tolist()
-
-    with staged(2) as stage:
-        scripts = [Script(stage.cluster, lambda rank=rank: main(rank)) for rank in range(2)]
-        assert stage.results(scripts, 200) == [[2] * 6] * 2
 
 
 def test_a_failed_copy_of_one_of_two_tied_parts_spoils_neither_for_good():
