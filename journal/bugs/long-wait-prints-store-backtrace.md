@@ -17,3 +17,5 @@ A process that is exiting probably keeps its port open for a while after its thr
 One connection that stays open would have the same gap, and double the store's open files.
 
 **Tests.** `test_a_long_wait_prints_nothing_if_the_store_has_ended`, and for what is open, `test_nor_if_the_store_ends_during_the_wait`.
+
+**Closed.** The search no longer uses PyTorch's store ([one detector](../one-detector.md)), so a wait makes no request that could fail.

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import socket
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -18,11 +19,13 @@ from torch.distributed import _functional_collectives as functional
 from torch.distributed.device_mesh import init_device_mesh
 
 from timeweave import CollectiveError, connect
-from timeweave.client.torch import alarms, deadlock
+from timeweave.client import stuck
+from timeweave.client.torch import alarms
 
 RANK, FOLDER = int(os.environ["RANK"]), Path(sys.argv[2])
 MINUTE = timedelta(minutes=1)
-alarms.GRACE_S = deadlock.STUCK_S = 2.0
+alarms.GRACE_S = 2.0
+stuck.STUCK_S, stuck.STUCK_EVERY_S, stuck.AGAIN_S = 0.5, 0.9, 1.5
 
 
 def meet(name, ranks):
@@ -164,6 +167,14 @@ def opposite_orders():
     print(caught.value)
 
 
+def opposite_orders_with_a_queued_call():
+    """The backend's own thread makes a sparse sum, while the program's thread waits for that."""
+    groups = dist.new_group(), dist.new_group()
+    with pytest.raises(CollectiveError, match="wait for each other"):
+        dist.all_reduce(torch.eye(2).to_sparse(), group=groups[RANK in (0, 3)])
+    meet("done", range(4))
+
+
 def opposite_messages():
     """Before that, rank 0 and 1 only seem to wait for each other, behind a rank that is late."""
     token = torch.zeros(1)
@@ -226,11 +237,16 @@ def a_ring_beside_a_future():
     meet("done", range(4))
 
 
+def store_accepts():
+    with socket.socket() as probe:
+        return not probe.connect_ex((os.environ["MASTER_ADDR"], int(os.environ["MASTER_PORT"])))
+
+
 def a_ring_after_rank_0():
-    pair = dist.new_group([1, 2], timedelta(seconds=6))
+    pair = dist.new_group([1, 2], timedelta(seconds=30))
     dist.barrier()
     if RANK in (1, 2):
-        while not deadlock._has_ended(dist.distributed_c10d._get_default_store()):
+        while store_accepts():
             time.sleep(0.5)
         with pytest.raises(CollectiveError) as caught:
             dist.recv(torch.zeros(1), 3 - RANK, pair)

@@ -11,9 +11,7 @@ pytestmark = [*test_backend.pytestmark, pytest.mark.any_torch]
 # ruff: noqa: F811
 
 START = """
-import atexit, os, signal, subprocess, sys, threading, time, torch, torch.distributed as dist
-from timeweave.client.torch import deadlock
-deadlock.STUCK_S, deadlock.LOOK_S = 0.2, 0.5
+import atexit, os, sys, threading, time, torch, torch.distributed as dist
 def start():
     dist.init_process_group("timeweave")
     return dist.get_rank()
@@ -21,21 +19,6 @@ class SlowShutdown:
     def __del__(self, sleep=time.sleep):
         sleep(2)
 sys.slow_shutdown = SlowShutdown()
-"""
-# After its long wait, rank 1 has an entry to take out of the store, whose host it pauses.
-IN_THE_STORE = """
-rank, pair, pid = start(), dist.new_group([0, 1]), torch.tensor(os.getpid())
-time.sleep(3 * (rank == 0))
-dist.broadcast(pid, 0, pair)
-if rank:
-    os.kill(pid.item(), signal.SIGSTOP)
-    try:
-        dist.destroy_process_group(pair)
-        time.sleep(1)
-    finally:
-        subprocess.Popen(["sh", "-c", f"sleep 1; kill -CONT {pid.item()}"])
-else:
-    time.sleep(5)
 """
 # Gloo's thread has the last hold on the tensor, and rank 0 keeps Python's lock from it.
 GLOO_FREES_LATE = """
@@ -83,7 +66,6 @@ start()
 @pytest.mark.parametrize(
     "program",
     [
-        pytest.param(IN_THE_STORE, id="the backend's is in the store"),
         pytest.param(GLOO_FREES_LATE, id="Gloo's frees a tensor"),
         pytest.param(LATE_CALLBACK, id="a future's runs a callback"),
         pytest.param(IN_AN_EXIT_HANDLER, id="the program's own handler makes a call"),
@@ -94,14 +76,12 @@ def test_no_thread_aborts_the_exit(bed, tmp_path, program):
 
 
 # A rank that goes straight on to another launch must not find the last one's store.
-# With a second group, the watcher's only look finds rank 0 in a long wait.
 DESTROYED = """
 import socket
-deadlock.LOOK_S, rank = 1, start()
+rank = start()
 for _ in range(int(sys.argv[1])):
     dist.new_group()
 time.sleep(0.1 + 4 * rank)
-deadlock.LOOK_S = 60
 dist.barrier()
 getattr(dist.distributed_c10d, sys.argv[2])()
 if rank == 0:

@@ -45,6 +45,10 @@ def test_blocking_calls_in_opposite_orders_fail_before_their_timeout(bed, tmp_pa
     assert "[0, 1, 2, 3] wait for each other" in output(bed, tmp_path, "opposite_orders")
 
 
+def test_so_do_calls_that_the_backends_own_thread_makes(bed, tmp_path):
+    output(bed, tmp_path, "opposite_orders_with_a_queued_call")
+
+
 def test_so_do_messages_that_nothing_else_can_answer(bed, tmp_path):
     output(bed, tmp_path, "opposite_messages")
 
@@ -59,7 +63,6 @@ def test_a_ring_beside_an_open_future_fails_before_its_timeout(bed, tmp_path):
     require("wait for each other" in said, said)
 
 
-@still_open("the search needs rank 0's store", "was not answered within")
 def test_so_does_one_after_rank_0_has_finished(bed, tmp_path):
     said = output(bed, tmp_path, "a_ring_after_rank_0")
     require("wait for each other" in said, said)

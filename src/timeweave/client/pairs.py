@@ -49,7 +49,7 @@ from timeweave.client.hazards import Use, cause_of
 from timeweave.client.joining import GREETING_S
 from timeweave.client.pending import Notifier, Receipt
 from timeweave.client.route import ABORTED, Failure, Route, like
-from timeweave.client.stuck import last_called
+from timeweave.client.stuck import has_callback
 from timeweave.client.transfer import CHECK_S, Arrival, Transfer, Unreceived
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 from timeweave.model.cause import Cause, Kind
@@ -444,12 +444,12 @@ class Pairs:
 
     def note_blocked(self, transfer: Transfer, since_s: float) -> None:
         """The calling thread will do nothing else until that has ended."""
-        family, channels = self.group._family, self.awaited_by(transfer)
+        family, channels = self.group._family, self._awaited_by(transfer)
         family.standstill.note({each: each.ledger.numbered for each in channels}, since_s)
         if len(channels) == 1:
             family.waits.tell(channels[0], transfer, threading.get_ident(), since_s)
 
-    def awaited_by(self, transfer: Transfer) -> list[Channel]:
+    def _awaited_by(self, transfer: Transfer) -> list[Channel]:
         """It cannot end before one of these has made a step. Empty if it waits for no route."""
         peer = transfer.peer
         peers = set(range(len(self._members)) if peer is None else [peer]) - {self._rank}
@@ -458,24 +458,13 @@ class Pairs:
             return []
         return [each.group._channel for each in routes if each and not each.failure]
 
-    def last_calls(self) -> dict[str, int]:
-        """The last step called, by each route's name. Their family's stands for all the unmade."""
-        routes = self._routes.copy().items()
-        made = {self.route_name(*key): last_called(each.group._channel) for key, each in routes}
-        return made | {self._family: -1}
-
-    @property
-    def is_busy(self) -> bool:
-        """Whether a route may be about to begin a step."""
-        return not self._closed and (not self._errands.empty() or self._lock.locked())
-
     @property
     def may_call(self) -> bool:
         """Whether a call may follow with no help from the program's threads."""
-        if self.is_busy:
-            return True
+        if not self._closed and (not self._errands.empty() or self._lock.locked()):
+            return True  # a route may be about to begin a step
         queues = (route.queue.copy() for route in self._routes.copy().values())
-        return any(each.callbacks for each in itertools.chain(self._receives.copy(), *queues))
+        return any(map(has_callback, itertools.chain(self._receives.copy(), *queues)))
 
     def _blame(self, kind: Kind, peer: int | None) -> Cause:
         return (

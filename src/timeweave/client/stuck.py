@@ -2,7 +2,8 @@
 
 A process is *stuck* if it has long waited for a collective or a message, and nothing else in it
 could make a call: no other thread, callback or signal's handler. It then tells the controllers how
-far it has got in each of its groups. A message's route is a group like any other.
+far it has got in each of its groups. A message's route is a group like any other, and so is each of
+PyTorch's process groups.
 """
 
 from __future__ import annotations
@@ -12,6 +13,7 @@ import contextlib
 import threading
 import time
 import weakref
+from collections.abc import Callable, Iterable
 from signal import getsignal, valid_signals
 from typing import TYPE_CHECKING
 
@@ -35,19 +37,31 @@ AGAIN_S = STUCK_EVERY_S + 1.5  # a process tells only at a beat
 # These modules' threads make no call.
 HARMLESS = "multiprocessing.queues", "tqdm.", "torch.utils.data."
 OWN, BACKEND = "timeweave.", "timeweave.client.torch."  # the second's threads start queued calls
+SETTLING = "timeweave.client.torch.work"  # this module's callbacks only end their own call
 # Nor do these modules' handlers of signals. Those of asyncio need its loop, and so a thread.
 HARMLESS_HANDLERS = "_signal", "asyncio.", "torch.utils.data."
+
+# Once PyTorch's backend is in use, this is `client.torch.idle_threads.idle_threads`.
+backends_idle_threads: Callable[[Channel], set[int | None] | None] | None = None
 
 
 def module_of(thread: threading.Thread) -> str:
     return str(getattr(getattr(thread, "_target", None) or thread, "__module__", ""))
 
 
+def _come_from(functions: Iterable[object], modules: tuple[str, ...]) -> bool:
+    names = (str(getattr(getattr(it, "func", it), "__module__", "")) for it in functions)
+    return all(name.startswith(modules) for name in names)
+
+
 def has_handler() -> bool:
     """Whether a signal may yet run the program's own code."""
-    handlers = filter(callable, map(getsignal, valid_signals()))
-    modules = (str(getattr(getattr(it, "func", it), "__module__", "")) for it in handlers)
-    return not all(it.startswith(HARMLESS_HANDLERS) for it in modules)
+    return not _come_from(filter(callable, map(getsignal, valid_signals())), HARMLESS_HANDLERS)
+
+
+def has_callback(call: Notifier) -> bool:
+    """Whether the end of that call will run code that could make another."""
+    return not _come_from(call.callbacks.copy(), (SETTLING,))
 
 
 class Waits:
@@ -79,7 +93,7 @@ class Waits:
         if channel.hazards.running_callbacks or has_handler():
             return
         channels = (it for each in self._channels.valuerefs() if (it := each()) and not it.failure)
-        called = {_key(each): last_called(each) for each in channels}
+        called = {_key(each): _last_called(each) for each in channels}
         is_small = len(channel.seat.members) <= MOST_MEMBERS
         members = channel.seat.members if is_small and step == 0 else ()
         is_open = channel.ledger.open and pending.outcome is None
@@ -133,7 +147,7 @@ def _is_route(channel: Channel) -> bool:
     return bool(family_of(channel.seat.first.group))
 
 
-def last_called(channel: Channel) -> int:
+def _last_called(channel: Channel) -> int:
     """A busy route goes on to further steps by itself."""
     if not (calls := channel.ledger.open.copy()):
         return channel.ledger.committed
@@ -141,8 +155,11 @@ def last_called(channel: Channel) -> int:
 
 
 def _is_alone(thread: int, channel: Channel) -> bool:
-    others = (module_of(each) for each in threading.enumerate() if each.ident != thread)
+    idle = backends_idle_threads(channel) if backends_idle_threads else set()
+    if idle is None:
+        return False
+    others = (module_of(it) for it in threading.enumerate() if it.ident not in {thread, *idle})
     if any(it.startswith(BACKEND) or not it.startswith((OWN, *HARMLESS)) for it in others):
         return False
     calls = (each.pending for each in channel.hazards.calls.copy())
-    return not any(each.callbacks for each in calls if not _is_route(each._channel))
+    return not any(has_callback(each) for each in calls if not _is_route(each._channel))

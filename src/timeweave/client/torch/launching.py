@@ -10,9 +10,10 @@ from datetime import timedelta
 
 import torch.distributed as dist
 
+from timeweave.client import stuck
 from timeweave.client.arguments import RefusedCall
 from timeweave.client.group import connect
-from timeweave.client.torch.deadlock import Deadlocks
+from timeweave.client.torch.idle_threads import idle_threads
 from timeweave.client.torch.runner import Runner
 from timeweave.errors import CollectiveError, InputError
 from timeweave.remote.rendezvous import name_ranks, renumber
@@ -33,8 +34,7 @@ def launch(
     """Blocks until all have come."""
     name = agree_on_launch(store, rank, global_ranks, timeout)
     runner = _connect(name, CONNECT_S, rank, global_ranks, timeout, silence_s, priority)
-    Deadlocks(runner, own_store := dist.PrefixStore(name, store))
-    return runner, own_store
+    return runner, dist.PrefixStore(name, store)
 
 
 def shrink(old: Runner, kept: list[int], global_ranks: list[int]) -> Runner:
@@ -78,6 +78,7 @@ def _connect(
     priority: int,
 ) -> Runner:
     """The launch's ids are the process group's ranks."""
+    stuck.backends_idle_threads = idle_threads
     size = len(global_ranks)
     try:
         group = connect(

@@ -53,12 +53,9 @@ class Runner:
         self.global_ranks, self.pid = global_ranks, os.getpid()
         exiting.note_use()
         self.kin = {self: ""}  # the open process groups of its launch, each with its name
-        self.at_end: list[Callable[[], object]] = []  # for when all are destroyed or aborted
-        self._is_aborted = False
         self.alarms = Alarms(self.kin, group)
         # The global rank of each of its launch's ids, for a loss that is passed on.
         self._launch = {it: global_ranks[n] for it, n in zip(group.members, ranks, strict=True)}
-        self.blocked: tuple[Work, float] | None = None  # in which call, and since when
         self.log = Log(global_ranks)
         in_order = global_ranks == sorted(global_ranks)
         self._among = "" if in_order else f" among {terms.abridge(str(global_ranks))}"
@@ -116,7 +113,7 @@ class Runner:
         names = [self._names[place] for place in places]
         runner = Runner(group, [numbers[member] for member in group.members], names, timeout)
         runner.kin, self.kin[runner] = self.kin, name
-        runner.alarms, runner._launch, runner.at_end = self.alarms, self._launch, self.at_end
+        runner.alarms, runner._launch = self.alarms, self._launch
         if not group._family.is_under_run:  # a `Job` aborts all of its groups
             self.alarms.start()
         return runner
@@ -264,8 +261,6 @@ class Runner:
 
     def abort(self) -> None:
         self.excuse()
-        self._is_aborted = True
-        self._note_end()
         reason = "PyTorch aborted the process group"
         abort = partial(self.group._abort, reason, self.alarms.loss_in(self))
         if entering.is_inside_any() or entering.is_backends():
@@ -281,7 +276,6 @@ class Runner:
             self.close()
 
         self.kin.pop(self, None)
-        self._note_end()
         if self.pid != os.getpid():
             self.group.close()
         elif entering.is_inside_any():
@@ -290,11 +284,6 @@ class Runner:
             entering.aside(self.close)
         else:
             self.close()
-
-    def _note_end(self) -> None:
-        if self.pid == os.getpid() and all(each._is_aborted for each in self.kin.copy()):
-            for action in self.at_end:
-                action()
 
     def excuse(self, any_thread: bool = False) -> None:
         """The program knows that the group is broken, so what it does with the tensors is meant."""

@@ -53,6 +53,7 @@ class Work(dist.Work):  # type: ignore[misc]
     # need not: one rank's exit leaves the others their messages.
     doom: Callable[[], object] | None = None
     places: Sequence[int] | None = None  # a message's ranks to look out for while it is queued
+    waiter: int | None = None  # the id of a thread that is blocked until it ends
     _begun: Bell | None = None  # only if it waits in a backlog
     _cause: Runner | None = None  # of an earlier call, with which it failed
 
@@ -273,10 +274,10 @@ class Work(dist.Work):  # type: ignore[misc]
         if timeout and not self.ends_within(timeout.total_seconds()):
             self.time_out(timeout)
         try:
-            self.runner.blocked = self, time.monotonic()
+            self.waiter = threading.get_ident()
             self.join()
         finally:
-            self.runner.blocked = None
+            self.waiter = None
 
     def _wait_nested(self) -> None:
         """No other rank is left waiting if this gives up, so the group stays whole."""
