@@ -30,7 +30,6 @@ from timeweave.protocol.liveness.timing import WARN_S
 from timeweave.remote.line import Kind
 from timeweave.remote.rendezvous import (
     PAUSE_S,
-    RESTING,
     Holding,
     Presence,
     PresenceAnswer,
@@ -131,7 +130,7 @@ class Reporter:
                 self._finished_file.write_bytes(msgspec.msgpack.encode(list(self._finished)))
         for each in self._clients:
             its = each.membership
-            if each.beacon and its and (not each.departed or its.group.endswith(RESTING)):
+            if each.beacon and its and not each.departed:
                 with contextlib.suppress(OSError):
                     self._folder.mkdir(parents=True, exist_ok=True)
                     name = each.beacon.publish(self._folder)
@@ -160,7 +159,7 @@ class Reporter:
 
     def note_exit(self, its: Membership, ranks: tuple[int, ...]) -> None:
         """Their process has ended."""
-        if its.group.removesuffix(RESTING) == launch_name(its.group):
+        if its.group == launch_name(its.group):
             self._exits.append(_Bequest("", its, ranks))
             self.wake()
 

@@ -44,7 +44,6 @@ class _Sort(msgspec.Struct, frozen=True):
     withdrawn: bool = False
     inquiry: tuple[int, ...] = ()
     peeks: bool = False
-    asks_run: bool = False
     orphaned: bool = False
     seeks_ring: bool = False
     ends: int | None = None

@@ -308,6 +308,11 @@ class Seat:
         self.admission, self.has_stepped = answer, False
         self.custody: Custody | None = None
 
+    @property
+    def has_spares(self) -> bool:
+        """As every rank of its generation was told."""
+        return self.admission.has_spares
+
     def attachment(self) -> ipc.Attach:
         own, seen = self.identity, max(self.first.generation - self.resumptions, 0)
         options = self.arrival_timeout_s, own.can_reform, seen, own.priority

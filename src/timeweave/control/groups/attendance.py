@@ -6,11 +6,10 @@ A reform waits for them, and a launch that wants their name waits for their end.
 from __future__ import annotations
 
 import time
-from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from math import inf
 
-from cachetools import LRUCache, TTLCache
+from cachetools import TTLCache
 
 from timeweave.control.groups.blame import Blame
 from timeweave.control.groups.custody import Stray
@@ -19,7 +18,7 @@ from timeweave.control.groups.generations import Absent, Record
 from timeweave.control.groups.presence import HOLDING_LIFE_S, MAX_GROUPS, Sightings
 from timeweave.model.custody import Number
 from timeweave.model.membership import SILENCE_S, Member
-from timeweave.remote.rendezvous import PAUSE_S, POLL_S, RESTING, Join, Seated, launch_name
+from timeweave.remote.rendezvous import PAUSE_S, POLL_S, Join, Seated, launch_name
 
 SIGN_LIFE_S = 2 * POLL_S
 UNTOLD_S = 7.5  # for ranks whose call is held up, until their agents have been told of the reform
@@ -46,7 +45,6 @@ class Attendance:
         self._formed_s = TTLCache(MAX_GROUPS, ATTACHING_S + PAUSE_S, time.monotonic)
         self._held_up_s: TTLCache[tuple[str, int, tuple[int, ...]], float]
         self._held_up_s = TTLCache(MAX_GROUPS, UNTOLD_S, time.monotonic)
-        self._restarted: LRUCache[tuple[str, int], dict[str, set[int]]] = LRUCache(MAX_GROUPS)
 
     def note_forming(self, group: str) -> None:
         self._formed_s[group] = time.monotonic()
@@ -116,18 +114,11 @@ class Attendance:
         # But `run` takes back a rank that it has left out, and so keeps to its limit on silence.
         is_hurried = all(join.admit and join.failure for join in failed)
         pause_s = old.silence_s if is_hurried else PAUSE_S
-        is_between_runs = record.run_generation > old.generation or any(
-            join.may_stay and join.run > record.run for join in failed
-        )
         # Every rank of `run` means to come to a reform that admits, wherever its pause has fallen.
         is_planned = all(j.admit for j in failed) and not all(j.failure for j in failed)
         formed_s = (self._formed_s.get(name, -inf) for name in (old.group, launch_name(old.group)))
         since_s = max(self._term_s, max(formed_s) + ATTACHING_S)
         may_be_unheard = time.monotonic() < since_s + pause_s
-        new = {origin for join in joins if join.generation < 0 for origin in join.origins}
-        replaced = {rank for rank in lost if record.origin_of(rank) in new}
-        if is_between_runs:
-            replaced |= self._deaths.ended_resting(old, record.resumed)
         for member in absent:
             if member.host in beyond:
                 continue
@@ -146,9 +137,6 @@ class Attendance:
                 is_unheard |= self._deaths.is_newly_replaced(member.host, member.incarnation)
                 if is_unheard or (is_planned and quiet_s < PAUSE_S):
                     alive.update(member.ranks)
-            heard_s = max(self._sightings.heard_s(member.host), self._term_s)
-            if is_between_runs and time.monotonic() < heard_s + PAUSE_S:  # no group lists them
-                alive.update(set(member.ranks) - replaced)
             if is_new:
                 alive.update(self._yet_to_make(old.group, member))
         alive.difference_update(*(member.ranks for member in self._dead(absent, failed)))
@@ -177,9 +165,8 @@ class Attendance:
         """
         agents = {join.host: join.incarnation for join in joins}  # as `decide` counts them
         heard = (j for j in joins if not j.resuming and j.incarnation == agents[j.host])
-        came = {(j.host, origin) for j in heard if record.is_in_run(j) for origin in j.origins}
+        came = {(j.host, origin) for j in heard for origin in j.origins}
         members, latest = record.membership.members, Number(record.membership.generation + 1, 0)
-        exited = self._deaths.ended_resting(record.membership, record.resumed).union(exited)
         came |= {(m.host, record.origin_of(r)) for m in members for r in m.ranks if r in exited}
         seated = (Stray(each, latest, tuple(map(record.origin_of, each.ranks))) for each in members)
         away = []
@@ -190,35 +177,6 @@ class Attendance:
                 member = Member(each.host, each.incarnation, tuple(absent))
                 away.append(Stray(member, newest, tuple(absent.values())))
         return away
-
-    def is_resting(self, record: Record | None) -> bool:
-        """Whether some member lives on after a run, and so may begin another."""
-        if not record:
-            return False
-        group = record.membership.group + RESTING
-        return bool(
-            self._sightings.awaiting_reform(group, self._sightings.seen_in(group), SIGN_LIFE_S)
-        )
-
-    def has_lost_a_host(self, record: Record) -> bool:
-        """Whether some member's agent is silent or has crashed, and none saw its ranks end."""
-        old = record.membership
-        ended = self._deaths.ended_resting(old, record.resumed)
-        return any(
-            self._sightings.holdings(each.host, old.group) is None
-            or not self._deaths.is_unbroken(each.host, each.incarnation)
-            for each in old.members
-            if not ended.issuperset(each.ranks)
-        )
-
-    def have_restarted(self, record: Record, asker: Join) -> bool:
-        """Whether new processes have now asked for the next run in place of all its members."""
-        old = record.membership
-        if record.ended is None or asker.generation >= 0 or asker.run > record.run:
-            return False
-        asked = self._restarted.setdefault((old.group, old.generation), defaultdict(set))
-        asked[asker.host].update(asker.ranks)
-        return all(len(asked[member.host]) >= len(member.ranks) for member in old.members)
 
     def are_dead(self, members: Sequence[Member], failed: Sequence[Join]) -> bool:
         return len(self._dead(members, failed)) == len(members)

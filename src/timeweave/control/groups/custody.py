@@ -5,8 +5,7 @@
 2. Of the generations that a reform could form, it takes the first with a current state.
 3. If none has one, it waits for whoever may complete it: a process that is busy, silent, cut off or
    without its agent, whether it is a member or a *stray*, which an earlier reform has left out.
-   The members say for how long. It does not wait for a shard that a spare can make again from what
-   the run before has left.
+   The members say for how long.
 """
 
 from __future__ import annotations
@@ -43,14 +42,14 @@ class Custodian:
         self.floor = max([floor, *(join.custody.floor for join in came if join.custody)])
         self.has_state = any(join.custody for join in came)
 
-    def are_current(self, joins: Iterable[Join], or_left: bool = False) -> bool:
-        """Rule 1. With `or_left`, what the run before has left counts too."""
+    def are_current(self, joins: Iterable[Join]) -> bool:
+        """Rule 1."""
         if not self.has_state:
             return True
         parts: dict[Number, set[int]] = defaultdict(set)
         counts: dict[Number, int] = defaultdict(int)
         for each in (it for join in joins if join.custody for it in join.custody.held):
-            parts[each.number].update(each.parts if or_left or not each.is_left else ())
+            parts[each.number].update(each.parts)
             counts[each.number] = max(counts[each.number], each.of)
         return any(number >= self.floor and len(parts[number]) >= n for number, n in counts.items())
 
@@ -70,7 +69,7 @@ class Custodian:
         self, kept: Sequence[Join], away: Sequence[Stray], cut_off: Sequence[Join]
     ) -> bool:
         """Rule 3. Before the first step, a member that is cut off may have the best checkpoint."""
-        return not self.are_current(kept, or_left=True) and (
+        return not self.are_current(kept) and (
             any(each.newest >= self.floor for each in away)
             or self.are_current(self._came)
             or bool(cut_off and self.floor.step < 0)
@@ -78,7 +77,7 @@ class Custodian:
 
     def strays(self, kept: Sequence[Join], away: Sequence[Stray]) -> tuple[Stray, ...]:
         """Of the next generation. None are if it has given up waiting for them."""
-        if not (self.has_state and self.are_current(kept, or_left=True)):
+        if not (self.has_state and self.are_current(kept)):
             return ()
         tickets, latest = {join.ticket for join in kept}, newest(self._came)
         left = (j for j in self._came if j.ticket not in tickets and self.is_holder(j))

@@ -17,7 +17,7 @@ from cachetools import LRUCache, TTLCache
 
 from timeweave.model.membership import Membership
 from timeweave.remote.connection import SILENCE_S
-from timeweave.remote.rendezvous import RESTING, Join, Seated, launch_name
+from timeweave.remote.rendezvous import Join, Seated, launch_name
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 MAX_ENTRIES = 1 << 16
@@ -53,7 +53,6 @@ class Deaths:
         self._orderly: LRUCache[int, None] = LRUCache(MAX_ENTRIES)  # agents that stopped so
         self._outlived: TTLCache[int, None] = _table()  # agents, by some of their ranks
         self._survived: LRUCache[int, None] = LRUCache(MAX_ENTRIES)  # the same, for good
-        self._rested: LRUCache[tuple[str, str, int], int] = LRUCache(MAX_ENTRIES)  # generations
         self._just_ended: TTLCache[str, int] = TTLCache(MAX_ENTRIES, SURVIVORS_S, time.monotonic)
 
     def hear_agent(self, host: str, incarnation: int, connection: object, stopping: bool) -> bool:
@@ -114,11 +113,6 @@ class Deaths:
     def _has_rebooted(self, host: str, incarnation: int) -> bool:
         then, now = self._boots.get(incarnation), self._host_boots.get(host)
         return bool(then and now) and then != now
-
-    def is_unbroken(self, host: str, incarnation: int) -> bool:
-        """It is still its host's agent, or has handed its processes on to the next."""
-        is_handed_on = incarnation in self._orderly and not self._has_rebooted(host, incarnation)
-        return is_handed_on or self.is_latest(host, incarnation)
 
     def took_its_ranks(self, incarnation: int) -> bool:
         """It has crashed, and no rank says that it has outlived it.
@@ -209,18 +203,7 @@ class Deaths:
         """Then nobody can say whether its ranks are alive."""
         return time.monotonic() < self._away.get(host, -inf)
 
-    def ended_resting(self, last: Membership, resumed: int) -> set[int]:
-        """The members whose process has ended after this generation's run, however long ago."""
-        return {
-            rank
-            for member in last.members
-            for rank in member.ranks
-            if self._rested.get((last.group, member.host, rank), -1) >= last.generation - resumed
-        }
-
     def note_exit(self, host: str, seat: Seated) -> None:
-        for rank in seat.ranks if seat.group.endswith(RESTING) else ():
-            self._rested[launch_name(seat.group), host, rank] = seat.generation
         exits = self._exits[seat.group] = self._exits.get(seat.group, {})
         for rank in seat.ranks:
             exits[rank] = max(exits.get(rank, (-1, "")), (seat.generation, host))

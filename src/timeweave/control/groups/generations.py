@@ -23,8 +23,8 @@ A *member* was in the present generation; anyone else is an *outsider*. The rule
 8. After an agent's orderly restart the group *resumes*, unseen by its program: only with every
    member, and only if none of them has shown its program a failure, or has left.
 9. The same ranks on the same hosts keep their order, so a resumption renumbers nobody.
-10. In a launch with spares, outsiders take the places that `spares` gives them.
-11. A launch's next run is its next generation. It admits only those that have come to that run.
+10. In a launch with spares, outsiders take the places that `spares` gives them. No leader can know
+    that no spare waits, so such a launch needs all ranks for a step, unless it has a `min_size`.
 """
 
 from __future__ import annotations
@@ -40,10 +40,10 @@ import msgspec
 from timeweave.control.groups.blame import Blame
 from timeweave.control.groups.custody import Custodian, Stray, fits, newest
 from timeweave.control.groups.muster import Contacts
-from timeweave.control.groups.spares import Place, Spares, in_its_place, in_last_places, places_of
+from timeweave.control.groups.spares import Place, Spares, in_last_places, places_of
 from timeweave.control.groups.verdicts import Owed, settle_messages
 from timeweave.model.cause import Cause
-from timeweave.model.custody import NOT_HELD, Number, Stop, Write
+from timeweave.model.custody import NOT_HELD, Number
 from timeweave.model.membership import QUORUM, SILENCE_S, Departure, Member, Membership
 from timeweave.remote.release import name_release
 from timeweave.remote.rendezvous import (
@@ -59,7 +59,6 @@ GRACE_S = 2.5
 LEAST_GRACE_S = 1.25  # in which a busy rank, or its agent, says that it is alive
 REMEMBERED_GENERATIONS = 256  # besides those that a rank which was left out may come from
 REMEMBERED_LAUNCHES = 8  # under one name, whose late replacements are told that they are late
-REMEMBERED_STOPS = 4096  # runs that an exception has ended
 MAX_NAMED_HOSTS = 8
 RESTART_STEPS = 10**12  # more than a generation makes in years, and plain to see in a log
 _UNTESTED = Contacts()
@@ -101,23 +100,19 @@ class Record(msgspec.Struct, frozen=True):
     launch_id: str = ""  # empty in a subgroup's record, and in those of earlier releases
     first_generation: int = 0  # of the present launch
     ended: int | None = None  # the generation in which its run finished, as its program counts
-    is_finished: bool = False  # a member has since reached its program's end
-    has_failed: bool = False  # or one's program has since ended in an error
     earlier: dict[str, int | None] = {}  # `ended` for earlier launches, by id
     epoch: str = ""  # in which a launch's record is known to be current; see `restores`
     current_since: int = 0  # the first generation whose subgroups are current too
-    vacant: tuple[Place, ...] = ()  # in a launch with spares: the places that lack ranks
-    seated: dict[str, tuple[int, ...]] = {}  # likewise: the ranks that each outsider's ticket got
+    vacant: tuple[Place, ...] = ()  # under `run`: the places that lack ranks
+    seated: dict[
+        str, tuple[int, ...]
+    ] = {}  # with spares: the ranks that each outsider's ticket got
     floor: Number = NOT_HELD  # these two as in `custody`
     strays: tuple[Stray, ...] = ()
-    run: int = 0  # how many the launch has made before this one
-    run_generation: int = 0  # its first, unless it is the first run
-    last_ended: int = 0  # as `ended`, of the run before
-    first_step: int = 0  # these four as in `Custody`
-    starts: frozenset[int] = frozenset()
-    is_opening: bool = False
-    stops: dict[int, Stop] = {}  # by run
-    written: frozenset[Write] = frozenset()  # as in `Custody`, by any process
+    spare_ranks: int = 0  # the most that any of the launch's processes has named in `Join.spares`
+    # These two are fixed when a generation forms, so that all of its ranks are told the same.
+    has_spares: bool = False
+    needs_all: bool = False  # rule 10
     origins: dict[int, int] = {}  # as in `Join`, by rank, where a member was launched as another
 
     def origin_of(self, rank: int) -> int:
@@ -145,71 +140,22 @@ class Record(msgspec.Struct, frozen=True):
     def may_admit(self, join: Join) -> bool:
         """Rules 2 and 6, as far as they concern the outsider."""
         is_fit = join.admit and not join.resuming and self.launch_size in (0, join.launch_size)
-        is_fit &= self.is_in_run(join)
         return is_fit and self.ended is None and self.is_own(join) and not self.has_member(join)
-
-    def is_in_run(self, join: Join) -> bool:
-        is_asked = self.run <= join.run <= self.run + join.may_stay
-        return not join.launch_size or (is_asked and not self._tries_last_run_again(join))
-
-    def _tries_last_run_again(self, join: Join) -> bool:
-        """Whether it left the run before by an exception of its own, and has repeated its call."""
-        stop = join.custody.stop if join.custody and join.may_stay else None
-        if not stop or join.run != self.run or self.has_member(join) or join.ticket in self.tickets:
-            return False
-        return stop.is_retry_beside(self.stops.get(self.run - 1))
 
     def end_of(self, join: Join) -> int | None:
         """The generation in which its run finished, if that has."""
         if not self.is_own(join):
             return self.earlier.get(join.launch_id)
-        if join.run < self.run or self._tries_last_run_again(join):
-            return self.last_ended
-        return None if self.is_succeeded_by(join) else self.ended
+        return self.ended
 
-    def is_succeeded_by(self, join: Join) -> bool:
-        """Whether it shows that this run is over, and asks for the next."""
-        is_over = not join.may_stay or (self.ended is not None and self.has_member(join))
-        return bool(join.launch_size) and join.run > self.run and is_over and self.is_own(join)
+    def is_in_run(self, join: Join) -> bool:
+        """Whether it is a process of this launch's `run`, as a member or not."""
+        return join.admit and (self.has_member(join) or self.may_admit(join))
 
-    def as_told(self, joins: Sequence[Join], first_step: int) -> Record:
-        """With what only the processes that begin a run can know."""
-        told = [join.custody for join in joins if join.custody]
-        stops = self.stops.copy()
-        if stop := max((each.stop for each in told if each.stop), default=None):
-            stops.setdefault(self.run - 1, stop)
-        return msgspec.structs.replace(
-            self.with_changes(joins),
-            first_step=max([first_step, *(each.first_step for each in told)]),
-            is_opening=any(each.is_opening for each in told),
-            stops=dict(list(stops.items())[-REMEMBERED_STOPS:]),
-        )
-
-    def with_changes(self, joins: Iterable[Join]) -> Record:
-        """With what these processes' programs have done to the state before this run."""
-        told = [join.custody for join in joins if join.custody]
-        return msgspec.structs.replace(
-            self,
-            starts=self.starts.union(*(each.starts for each in told)),
-            written=self.written.union(*(each.written for each in told)),
-        )
-
-    def in_next_run(self, came: Sequence[Join]) -> Record:
-        """Until its first generation, those yet to come may have changed the state."""
-        generation = self.membership.generation
-        return msgspec.structs.replace(
-            self,
-            run=self.run + 1,
-            run_generation=generation + 1,
-            ended=None,
-            is_finished=False,
-            has_failed=False,
-            floor=NOT_HELD,  # since it may have another state, of which its members will tell
-            strays=(),
-            starts=frozenset(),
-            written=frozenset(),
-            last_ended=generation - self.resumptions + 1 if self.ended is None else self.ended,
-        ).as_told(came, newest(came).step + 1)
+    def with_spares(self, joins: Iterable[Join]) -> Record | None:
+        """None unless one of these adds spares to the launch."""
+        more = [j.spares for j in joins if j.spares > self.spare_ranks and self.is_in_run(j)]
+        return msgspec.structs.replace(self, spare_ranks=max(more)) if more else None
 
     def has_outlived(self, join: Join) -> bool:
         """Whether it comes from an earlier launch under this name."""
@@ -275,7 +221,6 @@ def decide(
     """
     if record:
         arrivals = [j for j in arrivals if not record.has_outlived(j)]
-        arrivals = [j for j in arrivals if record.is_in_run(j) or not record.is_own(j)]
     if record and record.ended is not None:
         arrivals = [j for j in arrivals if not record.is_own(j)]
     incarnations = {join.host: join.incarnation for join in arrivals}
@@ -427,11 +372,6 @@ def _launch(
         following,
         membership=msgspec.structs.replace(following.membership, launch=min(following.tickets)),
         launch_id=launch_id,
-        run=0,
-        first_step=0,
-        starts=frozenset(),
-        stops={},
-        written=frozenset(),
         first_generation=following.membership.generation,
         earlier={old: ended for old, ended in earlier if old not in ("", launch_id)},
     )
@@ -501,18 +441,13 @@ def _reform(
     custodian = Custodian(record.floor, [*members, *outsiders, *spares.idle])
     far = (blamed - contacts.reached) | contacts.beyond
     fit = [join for join in members if fits(join, join.ranks)] or list(members)
-    guests = [in_its_place(join) for join in fit if join.is_spare]
-    serving = [join for join in fit if not join.is_spare] or guests
-    everybody = [*serving, *outsiders]  # whose calls fail until enough of them reach each other
+    everybody = [*fit, *outsiders]  # whose calls fail until enough of them reach each other
     # Arrays that a run has just been given are not yet reported, and would go with their host.
     may_drain = not custodian.has_state or newest(members) != NOT_HELD
-    may_drain &= not any(join.custody and join.custody.is_pinned for join in members)
 
     def line_ups(left_out: Collection[str]) -> Iterator[list[Join]]:
         staying = [join for join in members if join.host not in left_out]
         near = [join for join in everybody if join.host not in left_out]
-        if len(ranks_of(guests)) == record.launch_size > 0 and guests[0].host not in left_out:
-            yield guests
         unfit = (spares.hosts - contacts.reached).union(left_out)
         for kept in spares.line_ups(near, unfit, custodian.is_holder, may_drain):
             are_enough = staying and _are_enough(old, staying, ranks_of([*kept, *staying]))
@@ -524,11 +459,13 @@ def _reform(
     wait_s = max((join.custody.wait_s for join in members if join.custody), default=0)
     if waited_s < wait_s and custodian.must_wait(kept, away, [j for j in members if j.host in far]):
         return _await_holders(far.union(it.member.host for it in away))
-    first_step = 0 if record.run_generation > old.generation else record.first_step
-    told = [join for join in (*members, *kept) if join.run == record.run]
-    following = _next(record, kept, step, suspects).as_told(told, first_step)
+    following = _next(record, kept, step, suspects)
+    may_shrink = all(0 < join.min_size <= following.membership.size for join in members)
     return msgspec.structs.replace(
-        following, floor=custodian.floor, strays=custodian.strays(kept, away)
+        following,
+        floor=custodian.floor,
+        strays=custodian.strays(kept, away),
+        needs_all=following.has_spares and not may_shrink,
     )
 
 
@@ -565,12 +502,15 @@ def _next(
     launch = record.membership.launch if record else min(tickets)
     silence_s = max(join.silence_s for join in arrivals)
     membership = Membership(first.job, first.group, generation, members, step, launch, silence_s)
+    spare_ranks = max(join.spares for join in arrivals)
     if record is None:
-        return Record(membership, tickets, launch_size=first.launch_size)
-    guests = {each.host for each in record.membership.members if each.ranks[0] >= first.launch_size}
-    moved = {
-        j.ticket for j in arrivals if not record.has_member(j) or (j.spares and j.host in guests)
-    }
+        size, has_spares = first.launch_size, bool(spare_ranks)
+        return Record(
+            membership, tickets, launch_size=size, spare_ranks=spare_ranks, has_spares=has_spares
+        )
+    if settled or all(map(record.may_admit, arrivals)):  # it is the same launch
+        spare_ranks = max(spare_ranks, record.spare_ranks)
+    moved = {join.ticket for join in arrivals if not record.has_member(join)}
     stayed = ranks_of(join for join in arrivals if join.ticket not in moved)
     counted, owed = settle_messages(record.owed, arrivals, stayed)
     present = ranks_of(arrivals)
@@ -581,7 +521,7 @@ def _next(
         ends[generation - 1] = step
     places = (
         places_of(record.membership.members, record.vacant, first.launch_size)
-        if first.spares and settled
+        if first.admit and settled
         else ()
     )
     origins = (zip(j.ranks, j.origins, strict=False) for j in arrivals if j.launch_size)
@@ -601,13 +541,8 @@ def _next(
         launch_id=record.launch_id,
         first_generation=record.first_generation,
         earlier=record.earlier,
-        run=record.run,
-        run_generation=record.run_generation,
-        last_ended=record.last_ended,
-        first_step=record.first_step,
-        starts=record.starts,
-        stops=record.stops,
-        written=record.written,
+        spare_ranks=spare_ranks,
+        has_spares=bool(spare_ranks),
         epoch=record.epoch,
         current_since=record.current_since,
         vacant=tuple(place for place in places if not present.issuperset(place)),

@@ -58,8 +58,6 @@ class Meeting:
 
     arrivals: dict[str, Asking] = field(default_factory=dict)  # by ticket, oldest first
     signs: dict[str, Asking] = field(default_factory=dict)  # those that are not ready
-    # Each process's last request under `run`, by host and origins. It outlasts that process.
-    last_words: dict[tuple[str, tuple[int, ...]], Join] = field(default_factory=dict)
     gave_up: set[int] = field(default_factory=set)  # ranks that have withdrawn
     record: Record | None = None
     first: Record | None = None  # a subgroup's generation 0, for as long as it has no record
@@ -85,7 +83,6 @@ class Meeting:
     replacements: Replacements = field(default_factory=Replacements)
     is_running: bool = False  # some of its members are known to be alive
     is_deserted: bool = False  # none is, and most are known to have left
-    is_resting: bool = False  # but some live on, and may begin another run
     has_stepped: bool = False  # in this generation, so its strays hold nothing that it needs
     deciding: asyncio.Lock = field(default_factory=asyncio.Lock)
     changed: Signal = field(default_factory=Signal)
@@ -120,6 +117,9 @@ class Meeting:
                     del self.arrivals[join.ticket]
 
     def note(self, join: Join, now: float) -> Asking:
+        """A process that was launched before its launch had spares can be a spare too."""
+        if (record := self.record) and join.spares < record.spare_ranks and record.is_in_run(join):
+            join = msgspec.structs.replace(join, spares=record.spare_ranks)
         table = self.arrivals if join.ready else self.signs
         arrival = table.get(join.ticket)
         if not arrival and join.ready and self.waiting.in_doubt:  # it may know better
@@ -128,8 +128,6 @@ class Meeting:
             self.stir()
         arrival = table[join.ticket] = arrival or Asking(join, now, now)
         arrival.join, arrival.last_s = join, now
-        if join.custody and join.custody.starts:
-            self.last_words[join.host, join.origins] = join
         if not (join.launch_size or self.record or self.first):
             if join.first_members:
                 self.first = first_record(join)
@@ -222,12 +220,9 @@ class Meeting:
                 is_first=record.membership.generation == record.first_generation,
                 is_submitted=is_submitted,
                 ranks=key[1],
-                run=record.run,
-                begins_run=0 < record.membership.generation == record.run_generation,
                 floor=record.floor,
-                first_step=record.first_step,
-                starts=record.starts,
-                written=record.written,
+                has_spares=record.has_spares,
+                needs_all=record.needs_all,
             )
             self.encoded[key] = msgspec.json.encode(answer)
         return self.encoded[key]
@@ -253,26 +248,15 @@ class Meeting:
             contact_s=outlook.contact_s,
             cut_off=outlook.cut_off,
             running=self.waiting.for_holder or (may_admit and self.is_running),
-            resting=self.is_resting,
-            is_opening=bool(record and record.is_opening) and not self.has_stepped,
-            deserted=may_admit and self.is_deserted and bool(join.spares),
-            replaced=may_admit and self._has_replaced(join),
+            deserted=may_admit and self.is_deserted and bool(record and record.spare_ranks),
             may_admit=may_admit,
+            has_spares=bool(record and record.spare_ranks and record.is_own(join)),
             needs_members=self.needs_members_from(join),
             ended=record.end_of(join) if record else None,
         )
         if answer != self.last_delay[0]:
             self.last_delay = answer, msgspec.json.encode(answer)
         return self.last_delay[1]
-
-    def _has_replaced(self, join: Join) -> bool:
-        if not (self.record and join.spares and join.keeps_ranks and self.has_left_out(join)):
-            return False
-        if self._is_needed(join) and (self.has_members or not self.record.vacant):
-            return False
-        return self.is_running and any(
-            join.ranks[0] in m.ranks for m in self.record.membership.members
-        )
 
     def _unmade(self, subgroup: Awaited, now: float) -> Awaited | None:
         if now >= self.unused[0]:

@@ -375,8 +375,6 @@ class Rendezvous:
             answer = Answer()
         elif join.seeks_ring:
             answer = Answer(ring=self._rings.through(join))
-        elif join.asks_run:
-            answer = await self._present_run(join)
         elif join.peeks:
             await self._offers.until(lambda: self._replacements(join), hold_s)
             answer = Answer(replacements=self._replacements(join))
@@ -388,47 +386,16 @@ class Rendezvous:
         meeting = self._meetings.get(member.group)
         if not (meeting and meeting.record and meeting.record.has_member(member)):
             return ()
-        meeting.has_stepped |= member.has_stepped and member.run == meeting.record.run
+        meeting.has_stepped |= member.has_stepped
         return meeting.replacements.ranks_for(member)
-
-    async def _present_run(self, join: Join) -> Answer:
-        record, _ = await self._archive.read(join.group)
-        if not (record and record.is_own(join)):
-            return Answer(noted=True)
-        # Members that go on to `connect` wait there for their spares too.
-        plain = self._meetings.get(f"{join.group.rpartition(':')[0]}:0")
-        first = next(iter(plain.arrivals.values()), None) if plain else None
-        is_called = bool(first and first.join.launch_size == join.launch_size + join.spares)
-        is_resting = self._attendance.is_resting(record)
-        is_unfinished = not is_resting and (record.has_failed or not record.is_finished)
-        is_lost = is_unfinished and not is_called and self._attendance.has_lost_a_host(record)
-        return Answer(
-            noted=True,
-            run=record.run,
-            running=record.ended is None,
-            resting=is_resting and not is_called,
-            unfinished=is_unfinished,
-            failed=is_unfinished and record.has_failed,
-            is_host_lost=is_lost,
-            restarted=self._attendance.have_restarted(record, join),
-            is_opening=record.is_opening,
-            stops=record.stops,
-        )
 
     async def _end(self, join: Join) -> int | None:
         """It may come from an earlier generation, if the others have reformed meanwhile."""
         async with self._attending(join.group) as meeting:
             if not (record := meeting.record) or join.generation < 0 or not record.is_own(join):
                 return None
-            told = record
-            if join.departure == Departure.EXITED:
-                told = msgspec.structs.replace(record, has_failed=record.ended is not None)
-            elif join.departure == Departure.FINISHED:
-                told = msgspec.structs.replace(record, is_finished=record.ended is not None)
-            elif record.ended is None:
-                told = msgspec.structs.replace(record, ended=join.ends)
-            if told != record and join.run == record.run:
-                record = told
+            if record.ended is None:
+                record = msgspec.structs.replace(record, ended=join.ends)
                 if not await self._write(join.group, meeting, record):
                     raise Unavailable("the group's record has changed")
             return record.ended
@@ -526,9 +493,6 @@ class Rendezvous:
         record = meeting.record or (meeting.first if arrivals else None)
         if not record and any(not each.join.launch_size for each in arrivals):
             return  # one of them has been asked for the subgroup's members
-        if record and (ahead := [it.join for it in arrivals if record.is_succeeded_by(it.join)]):
-            await self._write(group, meeting, record.in_next_run(ahead))
-            return
         members: list[Asking] = []
         others: list[Asking] = []
         for each in arrivals:
@@ -566,6 +530,9 @@ class Rendezvous:
             )
         joins = [each.join for each in arrivals if not (each.join.resuming and meeting.broken)]
         if record and is_current:
+            if with_spares := record.with_spares(joins):  # so that a later leader knows of them
+                await self._write(group, meeting, with_spares)
+                return
             asking = (each.join for each in others if now < each.last_s + RIVAL_LIFE_S)
             meeting.replacements.offer(record, asking, now, self._drained())
             if meeting.replacements.offered:
@@ -600,13 +567,8 @@ class Rendezvous:
                 waited_s = now - max(each.first_s for each in arrivals)
         meeting.is_running = bool(members or alive) or any(join.running for join in joins)
         meeting.is_deserted = not meeting.is_running and self._attendance.is_deserted(record)
-        meeting.is_resting = meeting.is_deserted and self._attendance.is_resting(record)
         facts = alive, quiet_s, waited_s, running, set(meeting.gave_up), contacts, absent
         outcome = decide(record, joins, *facts, drained := self._drained(), away)
-        stays = record and reforming and all(j.may_stay and j.run > record.run for j in reforming)
-        if record and stays and isinstance(outcome, Record):
-            await self._write(group, meeting, record.in_next_run(reforming))
-            return
         is_new = isinstance(outcome, Record) and (
             not record or outcome.membership.launch != record.membership.launch
         )
@@ -630,9 +592,6 @@ class Rendezvous:
             outcome = msgspec.structs.replace(
                 outcome, subgroup_steps=steps, counted=again.counted, owed=again.owed
             )
-        if record and not is_new:
-            words = filter(record.has_member, meeting.last_words.values())
-            outcome = outcome.with_changes(join for join in words if join.run == record.run)
         formed = outcome.membership
         self._attendance.note_forming(group)  # before the write, whose answer may be lost
         if await self._write(group, meeting, outcome):
@@ -785,7 +744,7 @@ def _needs_reading(meeting: Meeting) -> bool:
 
 def _is_aside(join: Join) -> bool:
     """Whether it only asks or tells something, and wants no place."""
-    asks = bool(join.inquiry) or join.asks_run or join.peeks or join.seeks_ring
+    asks = bool(join.inquiry) or join.peeks or join.seeks_ring
     return asks or join.orphaned or join.ends is not None
 
 

@@ -24,6 +24,11 @@ def read_join(body: bytes, owner: str) -> Join:
         join = _DECODER.decode(body)
     except (msgspec.DecodeError, RecursionError) as error:
         raise InputError(f"not a request to join a group: {error}") from None
+    if join.run or join.asks_run:
+        raise InputError(
+            "since release 0.7 a launch makes one run(): upgrade the program's timeweave package, "
+            "and see docs/elastic.md#phases"
+        )
     size = join.launch_size + join.spares if join.launch_size else MAX_RANKS
     if not 0 <= join.spares < size <= MAX_RANKS:
         raise InputError(f"a launch has 1 to {MAX_RANKS} ranks, not {size}")
@@ -55,10 +60,8 @@ def _numbers_in(join: Join) -> list[int]:
     numbers = [join.incarnation, join.generation, join.protocol, join.ends or 0]
     numbers += join.progress.committed, join.progress.held
     numbers += chain(*join.first_members, *join.messages, *join.doubts, join.unused or ())
-    numbers += join.run, *join.launched_as
+    numbers += join.launched_as
     if join.custody:
-        numbers += join.custody.first_step, *join.custody.starts, *(join.custody.stop or ())
-        numbers += chain(*join.custody.written)
         numbers += chain(join.custody.floor, *(each.number for each in join.custody.held))
     for each in join.subgroups:
         numbers += each.key, each.progress.committed
