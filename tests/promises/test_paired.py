@@ -3,28 +3,24 @@
 from itertools import islice
 
 import pytest
-from xxhash import xxh3_64_intdigest
 
-from tests.promises import paired
+from tests.promises.paired import check, faults, job
 
 
 def shown(what, step, generation):
-    shards = next(islice(paired.undisturbed(), step, None))
+    digests = next(islice(job.undisturbed(4), step, None))
     common = {"what": what, "step": step, "generation": generation}
-    return [
-        common | {"rank": rank, "host": f"h{rank}", "digest": xxh3_64_intdigest(shard.tobytes())}
-        for rank, shard in enumerate(shards)
-    ]
+    return [common | {"rank": n, "host": f"h{n}", "digest": it} for n, it in enumerate(digests)]
 
 
 def killed(host):
     return {"what": "fault", "kind": "kill", "host": host}
 
 
-def violations(*middle):
-    episode = {"what": "episode"}, killed("h0")
-    events = [*shown("computes", 5, 0), *episode, *middle, *shown("finished", 9, -1)]
-    return list(paired.violations(events))
+def violations(*middle, end=None):
+    start = {"what": "launch", "size": 4}, *shown("computes", 5, 0), {"what": "episode"}
+    end = shown("finished", 9, -1) if end is None else end
+    return list(check.violations([*start, killed("h0"), *middle, *end]))
 
 
 LOADED = {"what": "loaded", "step": 0}
@@ -32,6 +28,7 @@ WRONG = {
     "loaded its checkpoint": [LOADED],
     "went back": shown("computes", 3, 1),
     "has stopped": [{"what": "raised"}],
+    "ended with no fault": [{"what": "crashed"}],
     "differs": [shown("computes", 6, 1)[0] | {"rank": 1}],
 }
 
@@ -53,7 +50,13 @@ def test_any_other_loss_is_a_violation(words):
     assert words in violations(*WRONG[words])[0]
 
 
+def test_every_rank_must_finish_once_and_at_one_step():
+    right, later = shown("finished", 9, -1), shown("finished", 10, -1)
+    for end in [], right[1:], right + right[:1], right[:3] + later[3:]:
+        assert "not every rank finished" in violations(end=end)[0]
+
+
 @pytest.mark.cluster
 def test_a_short_run_keeps_its_state(tmp_path):
-    paired.record(tmp_path, faults=6, seed=1, silence_s=2)
-    assert not list(paired.violations(paired.read(tmp_path)))
+    faults.record(tmp_path, faults=6, seed="1", silence_s=2)
+    assert not list(check.violations(job.Log(tmp_path).read()))
