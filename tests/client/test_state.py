@@ -60,7 +60,9 @@ def test_a_digest_depends_on_the_values_and_not_on_the_strides(dtype):
 
 
 @pytest.mark.parametrize(
-    "wrong", [{"state": {}}, {"steps": -1}, {"steps": 1.5}, {"can_reform": False}], ids=str
+    "wrong",
+    [{"state": {}}, {"steps": -1}, {"steps": 1.5}, {"can_reform": False}, {"until": 3}],
+    ids=str,
 )
 def test_a_wrong_argument_of_run_is_named(wrong):
     with pytest.raises(InputError, match=next(iter(wrong))):

@@ -10,6 +10,7 @@ import pytest
 
 import timeweave
 from tests.recovery.scene import ROOT, star
+from tests.waiting import eventually
 from timeweave.client.shards import Shards
 
 pytestmark = pytest.mark.cluster
@@ -147,3 +148,53 @@ def test_a_process_with_several_ranks_holds_the_shard_of_its_first(tmp_path):
     with star(tmp_path, 2, ranks=2, shaped=False) as scene:
         scene.launch(passes_the_shard_of_its_first_rank, per_host=True)
         assert scene.each("end", [0, 2]) == [[0, 0], [2, 2]]
+
+
+def stops_on_rank_1_alone(rank):
+    def until(state):
+        return state.rank == 1 and state.step == 2
+
+    try:
+        timeweave.run(timeweave.State(), lambda *_: None, lambda *_: None, 4, until=until)
+        rank.say("end", "it returned")
+    except timeweave.TimeweaveError as error:
+        rank.say("end", str(error))
+
+
+def test_an_until_that_differs_between_ranks_is_named(tmp_path):
+    with star(tmp_path, 3, shaped=False) as scene:
+        scene.launch(stops_on_rank_1_alone)
+        assert all("`until` must agree" in end for end in scene.each("end", range(3)))
+
+
+def counts_its_ranks(rank, place):
+    def compute(group, state):
+        rank.put("hosts", group.hosts)
+        group.all_reduce(sums := np.zeros(2, int), np.array([1, rank.has("stop")]))
+        time.sleep(0.05)
+        return sums
+
+    def apply(state, sums):
+        state["tally"] += sums
+
+    state = timeweave.State({"tally": np.zeros(2, int)})
+    where = {"state_dir": rank.folder / "state", "launch": "train", "launch_id": "one"} | place
+    timeweave.run(state, compute, apply, until=lambda it: it["tally"][1], **where)
+    rank.put(f"end{state.rank}", [state.step, int(state["tally"][0])])
+
+
+def test_spares_that_join_later_take_over_from_a_drained_and_a_killed_host(tmp_path):
+    with star(tmp_path, 4, shaped=False) as scene:
+        scene.launch(counts_its_ranks, {}, hosts="h[0-1]")
+        scene.get("hosts")
+        scene.launch(counts_its_ranks, {"ranks": [2], "size": 3, "spares": 1}, hosts="h2")
+        command = [sys.executable, "-m", "timeweave", "drain", "h1", "--dir", scene.bed.folder]
+        subprocess.run(command, check=True)
+        eventually(lambda: scene.get("hosts") == ["h0", "h2"], 60)
+        scene.fault("kill-host", host="h1")
+        scene.fault("kill-host", host="h0")
+        scene.launch(counts_its_ranks, {"ranks": [3], "size": 4, "spares": 2}, hosts="h3")
+        eventually(lambda: scene.get("hosts") == ["h3", "h2"], 60)
+        scene.put("stop")
+        (steps, total), other = scene.each("end", range(2))
+    assert total == 2 * steps and other == [steps, total]

@@ -21,6 +21,7 @@ from timeweave.client.pending import Pending
 ASK_EVERY_S = 0.25  # the least time between two questions
 TELL_EVERY = 8  # commits, while the launch is whole and has no spares
 LABEL = "the commit of a step of run()"  # so that it pairs with no call of the program's
+END_LABEL = "the end of run(), whose `steps` and `until` must agree on all ranks"
 
 
 class Lookout:
@@ -56,6 +57,14 @@ class Lookout:
         self._commits += 1
         try:
             return self._calls.barrier() if self._commits % self._every else self._tell()
+        finally:
+            self._calls.label = ""
+
+    def agree_to_end(self) -> None:
+        """Fails if some rank goes on with another step instead."""
+        self._calls.label = END_LABEL
+        try:
+            self._calls.barrier().wait()
         finally:
             self._calls.label = ""
 

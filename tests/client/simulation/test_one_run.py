@@ -118,6 +118,39 @@ def test_phases_in_one_run_leave_each_rank_with_the_model_and_the_scores(fault, 
     assert ends == {0: (10, 10), 1: (1020, 10), 2: (2010, 10)}
 
 
+def converges(job, state, run):
+    def apply(state, _):
+        job.apply(state, _)
+        state["rate"] = state.step < 6
+
+    run(state, job.compute, apply, until=lambda state: state["rate"] == 0)
+
+
+@pytest.mark.parametrize("lost_after_s", [None, 0, 0.01, 0.02, 0.04, 0.08])
+@pytest.mark.parametrize("step", [6, 7])
+def test_until_ends_the_job_and_tells_its_spares(step, lost_after_s):
+    with staged(5) as stage:
+        (job := Job(stage, converges, 5, spares=2)).reach(step)
+        first = job.scripts[0]
+        if lost_after_s is not None:
+            stage.kernel.run(lost_after_s)
+            job.kill(0)
+        *ends, unused = job.ends(30)
+    assert isinstance(unused, JobEnded) and isinstance(unused, SystemExit)
+    finished = sorted(end for end in ends if not isinstance(end, JobEnded))
+    assert finished == shards_at(7) or (first.dead and step == 7 and finished == shards_at(7)[1:])
+
+
+def test_spares_raise_if_the_members_leave_by_an_exception_that_they_catch():
+    def program(job, state, run):
+        with suppress(LookupError):
+            run(state, lambda *_: {}["missing"], job.apply)
+
+    with staged(3) as stage:
+        *members, spare = Job(stage, program, 3).ends(60)
+    assert members == shards_at(0, 2) and "has ended in an error" in str(spare)
+
+
 def test_a_run_that_never_got_into_its_launch_may_be_called_again():
     def program(job, state, run):
         stage.sleep(20 * (state["own"].item() > 0))

@@ -81,9 +81,6 @@ def train(rank: Rank, silence_s: float) -> None:
     """Until all ranks have seen the word to stop."""
     log = Log(rank.folder)
 
-    class Stop(Exception):
-        pass
-
     def show(what: str, generation: int = -1) -> int:
         own, host = digest(state["shard"], state["common"]), os.environ["TIMEWEAVE_HOST"]
         place = {"host": host, "rank": state.rank, "generation": generation}
@@ -91,8 +88,6 @@ def train(rank: Rank, silence_s: float) -> None:
         return own
 
     def compute(group: timeweave.Group, state: timeweave.State) -> tuple[int, np.ndarray]:
-        if state["stop"]:
-            raise Stop
         seed, is_saved = show("computes", group.generation), state.step % CHECKPOINT_EVERY == 0
         if is_saved:
             arrays = {name: array.tolist() for name, array in state.items()}
@@ -129,9 +124,10 @@ def train(rank: Rank, silence_s: float) -> None:
     state = timeweave.State(replicated, {"shard": noise(rank.id, SHARD_WORDS)})
     options = {"restore": restore, "on_failure": note_failure, "silence_s": silence_s}
     try:
-        timeweave.run(state, compute, apply, **options)
-    except Stop:
+        timeweave.run(state, compute, apply, until=lambda it: it["stop"][0], **options)
         show("finished")
+    except timeweave.JobEnded as error:
+        log.note("told" if rank.has("stop") else "raised", error=repr(error))
     except Exception as error:
         log.note("raised", host=os.environ["TIMEWEAVE_HOST"], error=repr(error))
         raise
