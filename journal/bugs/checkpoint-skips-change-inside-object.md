@@ -20,3 +20,5 @@ Refusing every checkpoint of an earlier run would need no look. It would also en
 
 Refusing every checkpoint of an earlier run was then tried. Both cases passed. But plain loops of epochs that change nothing lost their checkpoint, in `test_functions_are_judged_by_their_source_and_variables` and `test_an_earlier_runs_checkpoint_counts_if_its_steps_would_be_the_same`, so it was undone.
 No look at the process can pass both kinds: a program whose file was changed from outside has the same memory as one whose file was not. That does not hold for a library's private fields. Reading those was not tried, since any cache there would outdate a checkpoint.
+
+**Closed.** Since 0.7 [a launch makes one `run`](../one-run.md), and a second raises with the upgrade steps. `test_a_second_run_raises_with_the_upgrade_steps` replaces those tests.

@@ -16,3 +16,5 @@ One try let every other `State` hold a drain up. It passed that test, and failed
 Another try [gave the spare the waiting `State`](spare-lacks-waiting-state.md), and was undone too.
 
 **Test.** `test_a_drain_in_the_last_evaluation_leaves_rank_0_with_the_model` in `tests/client/simulation/test_missed_runs.py`. Two tests had demanded `StateError` after a drain in an evaluation. They now demand the right values, and one demands that error after a pause instead.
+
+**Closed.** Since 0.7 [a launch makes one `run`](../one-run.md), and a second raises with the upgrade steps. `test_a_second_run_raises_with_the_upgrade_steps` replaces those tests.

@@ -16,3 +16,5 @@ That is worse than the bug, since a drained host is one that nobody should rely 
 With no `restore` the job raises `StateError`: one host commits alone, so nothing shows that the spare made no step.
 
 **Tests.** `tests/client/simulation/test_drained_holder.py`, whose first and last are expected to fail.
+
+**Closed.** [A job of one host no longer moves](../one-run.md#a-job-of-one-host-stays-through-a-drain). `test_a_drained_job_of_one_host_stays_and_loses_no_step` replaces those tests.

@@ -9,3 +9,5 @@ Found by a tester, a model that had written none of the code.
 **Fix.** A member whose agent has been silent for 20 s is not awaited. Nor is a shard that a spare can make again.
 
 **Test.** `test_the_process_that_takes_a_rank_there_makes_its_changes_once` in `tests/client/simulation/test_between_runs.py`.
+
+**Closed.** Since 0.7 [a launch makes one `run`](../one-run.md), and a second raises with the upgrade steps. `test_a_second_run_raises_with_the_upgrade_steps` replaces those tests.

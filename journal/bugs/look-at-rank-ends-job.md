@@ -8,3 +8,5 @@ It is the cost of [an earlier fix](kill-in-evaluation-drops-change.md), and was 
 Every process that lives does the same in both programs, so no rule can tell them apart. The error stays.
 
 **Test.** `test_a_look_at_the_rank_before_an_evaluation_does_not_end_it`, which is expected to fail.
+
+**Closed.** Since 0.7 [a launch makes one `run`](../one-run.md), and a second raises with the upgrade steps. `test_a_second_run_raises_with_the_upgrade_steps` replaces those tests.

@@ -7,3 +7,5 @@ A tester, which is a model, found it on real processes, also in 0.5.0. A program
 **Fix.** Open. None was tried. If that run returned with the later state, the program would do to it again what it does between runs, such as halving a rate, with no error. The earlier runs must return with no state on every rank, and the controllers must count them.
 
 **Test.** `test_a_new_launch_of_several_runs_resumes_from_a_later_runs_checkpoint`, which is expected to fail.
+
+**Closed.** Since 0.7 [a launch makes one `run`](../one-run.md), and a second raises with the upgrade steps. `test_a_second_run_raises_with_the_upgrade_steps` replaces those tests.

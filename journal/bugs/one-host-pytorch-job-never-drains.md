@@ -9,3 +9,5 @@ Found by a tester, a model that had written none of the code.
 **Open.** No fix has been tried.
 
 **Test.** `test_a_drain_moves_a_job_of_one_host_whose_processes_keep_their_ranks` in `tests/client/simulation/test_open_run_bugs.py`.
+
+**Closed as a stated limit.** [No job of one host moves](../one-run.md#a-job-of-one-host-stays-through-a-drain), and the manual and `drain` say so.

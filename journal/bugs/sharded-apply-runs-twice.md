@@ -17,3 +17,5 @@ Nor can the survivors be spared, whose repeats the test counts. Some rank is the
 That leaves ways in which a program promises more, which would be new features. A tester, a model, named three: replaying the last step's messages to the spare, copying the update, and a hook that runs once a step cannot be undone.
 
 **Test.** `test_no_step_of_a_sharded_job_is_applied_twice` in `tests/client/simulation/test_custody.py`.
+
+**Closed.** It is now [the contract](../one-run.md#apply-may-be-repeated). `test_the_state_has_each_step_once_though_apply_is_repeated` checks the state.

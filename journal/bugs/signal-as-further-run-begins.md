@@ -13,3 +13,5 @@ A model listed one case after [an earlier fix](signal-in-reform-gets-rank-called
 **Test.** `test_so_do_those_that_are_interrupted_as_a_further_run_admits_them` and the two after it, in `tests/client/simulation/test_missed_runs.py`.
 
 `test_a_run_of_another_state_may_be_repeated_after_a_signal` shows the open case, and is expected to fail. One interrupted rank is enough: it raises `StateError`, and a sharded job then lacks it.
+
+**Closed.** Since 0.7 [a launch makes one `run`](../one-run.md), and a second raises with the upgrade steps. `test_a_second_run_raises_with_the_upgrade_steps` replaces those tests.

@@ -9,3 +9,5 @@ A model listed it as it worked on earlier fixes, and another showed it on the si
 **Open.** If the members' processes are killed and their agents live, the spare still exits with 0. That looks like a program that ends with `os._exit`, or whose parent ends it, as a `multiprocessing.Pool` does. An error there would hit jobs that ended well. `test_a_spare_is_not_told_of_an_end_if_every_member_is_killed_between_two_runs` shows it.
 
 **Test.** `test_a_spare_is_not_told_of_an_end_if_every_member_dies_between_two_runs` and `test_nor_if_they_all_pause_there`, in `tests/client/simulation/test_between_runs.py`.
+
+**Closed.** Since 0.7 [a launch makes one `run`](../one-run.md), and a second raises with the upgrade steps. `test_a_second_run_raises_with_the_upgrade_steps` replaces those tests.

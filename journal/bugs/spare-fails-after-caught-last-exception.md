@@ -7,3 +7,5 @@ A tester, which is a model, found it on real processes, also in 0.5.0. The membe
 **Fix.** Open. None was tried. A member that exits with 0 after an exception may have been told to stop, and be started again. Its exit alone must not end the launch.
 
 **Test.** `test_a_spare_ends_well_if_the_members_catch_the_exception_of_their_last_run`, which is expected to fail.
+
+**Closed.** A program now stops early with [`until`](../one-run.md), and its spares exit with 0. After an exception they raise, as the manual says. `tests/client/simulation/test_one_run.py` has both cases.

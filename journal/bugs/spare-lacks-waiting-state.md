@@ -17,3 +17,5 @@ A wrong file is worse than none, so it was undone.
 **Open.** The spare's `state.rank` stays -1, and the ranks that stayed keep their values. No error was added. The library learns that the results are wanted only when the program reads `state.rank`, and the manual tells every program to read it, also one that will run that state again.
 
 **Test.** `test_a_loss_in_the_last_evaluation_leaves_rank_0_with_the_model` in `tests/client/simulation/test_waiting_states.py`, and the replicated case of `test_a_drain_in_the_last_training_leaves_rank_0_with_the_scores`, are expected to fail. That file's other tests show the first two faults of the try.
+
+**Closed.** Since 0.7 [a launch makes one `run`](../one-run.md), and a second raises with the upgrade steps. `test_a_second_run_raises_with_the_upgrade_steps` replaces those tests.

@@ -11,3 +11,5 @@ Found by a tester, a model that had written none of the code.
 No rule can pass both tests. For 40 s after the first run their programs do the same, and one demands that the spare has ended by then, the other that it has not.
 
 **Test.** `test_a_spare_outlasts_a_long_rest_after_the_first_run` in `tests/client/simulation/test_runs.py`.
+
+**Closed.** Since 0.7 [a launch makes one `run`](../one-run.md), and a second raises with the upgrade steps. `test_a_second_run_raises_with_the_upgrade_steps` replaces those tests.

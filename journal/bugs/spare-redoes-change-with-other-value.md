@@ -18,3 +18,5 @@ That refusal was then tried: no shard counted without a replica or the lost rank
 No rule can pass both kinds. Take the test's program, and the same with its change left out. The spare skips that branch, so every process that lives makes the same calls with the same bytes in both. They must get the same outcome, and the second is an ordinary program.
 
 **Test.** `tests/client/simulation/test_heirs.py`, and `test_a_spare_does_not_make_a_change_again_with_another_value` in `tests/client/simulation/test_missed_runs.py`.
+
+**Closed.** Since 0.7 [a launch makes one `run`](../one-run.md), and a second raises with the upgrade steps. `test_a_second_run_raises_with_the_upgrade_steps` replaces those tests.
