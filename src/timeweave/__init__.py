@@ -15,6 +15,7 @@ from timeweave.errors import (
     OutcomeUnknown,
     StateError,
     TimeweaveError,
+    UnwrittenResult,
 )
 
 if TYPE_CHECKING:
@@ -39,6 +40,7 @@ __all__ = [
     "State",
     "StateError",
     "TimeweaveError",
+    "UnwrittenResult",
     "connect",
     "load_schedule",
     "reference_combine",

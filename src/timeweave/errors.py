@@ -1,6 +1,5 @@
 """The errors that users see. The command line prints any of them as one line, with no traceback."""
 
-from collections.abc import Callable
 from typing import Any, Self
 
 
@@ -25,6 +24,11 @@ class CollectiveError(TimeweaveError, RuntimeError):
     hosts: tuple[str, ...] = ()
     links: tuple[str, ...] = ()
 
+    @property
+    def result(self) -> Any:
+        """After `reform()`: the failed call's output, or None if the call does not count."""
+        return None
+
     def with_fields(self, cause: Any) -> Self:
         """Takes its fields from a `Cause` or another error, unless it already has a kind."""
         if self.kind == "other":
@@ -36,20 +40,45 @@ class CollectiveError(TimeweaveError, RuntimeError):
 class OutcomeUnknown(CollectiveError):
     """This rank holds its result but could not learn whether the step committed."""
 
-    __slots__ = ("_claim",)  # so that it is not pickled
+    __slots__ = ("_doubt", "_held", "_is_early")  # so that they are not pickled
 
-    result: object = None  # of a call that returns its result: a dispatch or a combine
-    _counts: bool | None = None
+    @property
+    def result(self) -> Any:
+        """After `reform()`: the call's output, or None if the call does not count.
+
+        For an in-place call it is a new array. Raises OutcomeUnknown until a reform has settled
+        the call, except that a dispatch or combine gives what it holds before the first reform.
+        """
+        if not hasattr(self, "_doubt"):
+            raise OutcomeUnknown("this error is not that of a call which a reform can settle")
+        return self._doubt.result(self._held, self._is_early)
 
     @property
     def counted(self) -> bool | None:
-        """Whether its call counts, once a reform has settled that."""
-        claim = getattr(self, "_claim", None)
-        return claim() if claim else self._counts
+        """Whether its call counts, once a reform has settled that. May raise UnwrittenResult."""
+        return self._doubt.counted(self._held) if hasattr(self, "_doubt") else None
 
-    def settle(self, counts: bool | None, claim: Callable[[], bool | None] | None = None) -> None:
-        """For the group's own use. `claim` answers in its place, if the answer can change."""
-        self._claim, self._counts = claim, counts
+    def hold(self, doubt: Any, result: Any, is_early: bool = False) -> None:
+        """For the group's own use. `doubt` is the call's `client.doubt.Doubt`."""
+        self._doubt, self._held, self._is_early = doubt, result, is_early
+
+
+class UnwrittenResult(InputError):
+    """The program has asked whether a call counts whose result is not in its buffer.
+
+    It is no CollectiveError, so that no loop takes it for a reason to reform again.
+    """
+
+    def __init__(self, asked: str = "this", result: Any = None) -> None:
+        super().__init__(asked)
+        self.result = result
+
+    def __str__(self) -> str:
+        return (
+            f"{self.args[0]} would hide that an in-place call counts while its buffer still holds "
+            "its input. Since 0.7, reform() writes into no buffer: after it, repeat the call if "
+            "`error.result is None`, and otherwise do `buffer[...] = error.result`"
+        )
 
 
 class JobEnded(CollectiveError):

@@ -18,7 +18,7 @@ import pytest
 import timeweave
 from tests.client.scripted import MEMBERS, ScriptedAgent
 from tests.waiting import eventually
-from timeweave import CollectiveError, Group, InputError, OutcomeUnknown
+from timeweave import CollectiveError, Group, InputError, OutcomeUnknown, UnwrittenResult
 from timeweave.agent import ipc
 from timeweave.client import joining, operations, programs, resuming
 from timeweave.client.agent_socket import AgentSocket
@@ -137,7 +137,7 @@ def test_a_held_result_with_no_verdict_is_settled_by_reform(agent, state, dies, 
 
 @ALLOCATORS
 @pytest.mark.parametrize("counts", [False, True])
-def test_an_input_is_overwritten_only_by_a_result_that_counts(
+def test_an_input_in_doubt_is_kept_and_its_error_has_the_result(
     agent, state, empty, counts, two_steps
 ):
     _, data = buffers(empty)
@@ -149,8 +149,35 @@ def test_an_input_is_overwritten_only_by_a_result_that_counts(
     with pytest.raises(OutcomeUnknown):
         pending.wait()
     assert data.tolist() == [1] * 8
-    assert reform(agent, state, 1 if counts else 0)[0].counted == counts
-    assert data.tolist() == [7 if counts else 1] * 8
+    reformed, _ = reform(agent, state, 1 if counts else 0)
+    assert data.tolist() == [1] * 8
+    if counts:
+        assert pending.error.result.tolist() == [7] * 8
+        with pytest.raises(UnwrittenResult) as raised:  # as after Ctrl-C, with no error to ask
+            reformed.counted  # noqa: B018
+        assert raised.value.result.tolist() == [7] * 8
+        assert not isinstance(raised.value, CollectiveError)
+    else:
+        assert (pending.error.result, pending.error.counted) == (None, False)
+        assert (reformed.counted, reformed.committed_step) == (False, 0)
+
+
+def test_no_answer_about_a_later_call_hides_an_earlier_ones_unwritten_result(agent, state):
+    (_, data), (out, other) = buffers(), buffers()
+    first, second = (agent.group.start.all_to_all(*it) for it in [(data, data), (out, other)])
+    agent.hold(), agent.hold()
+    agent.socket.close()
+    with pytest.raises(OutcomeUnknown):
+        second.wait()
+    reformed, _ = reform(agent, state, 1)
+    for holder, name in (
+        (reformed, "counted"),
+        (reformed, "committed_step"),
+        (second.error, "counted"),
+    ):
+        with pytest.raises(UnwrittenResult):
+            getattr(holder, name)
+    assert second.error.result is out and first.error.result.tolist() == [7] * 8
 
 
 def test_a_commit_that_is_seen_does_not_return_but_is_told_to_reform(agent, state):
@@ -165,16 +192,17 @@ def test_a_commit_that_is_seen_does_not_return_but_is_told_to_reform(agent, stat
 
 @pytest.mark.parametrize("in_place", [False, True])
 @pytest.mark.parametrize("word", [ipc.Decided, ipc.Committed])
-def test_a_rank_short_of_memory_goes_on_only_with_the_result_that_counts(
+def test_a_rank_short_of_memory_never_goes_on_without_the_result_that_counts(
     agent, state, monkeypatch, in_place, word
 ):
-    sent, deliver = threading.Event(), operations.Operation.deliver
+    sent = threading.Event()
 
     def fail(_):
         sent.wait(60)
         raise MemoryError
 
-    monkeypatch.setattr(operations.Operation, "deliver", fail)
+    for name in "deliver", "deliver_apart":
+        monkeypatch.setattr(operations.Operation, name, fail)
     out, data = buffers()
     out = data if in_place else out
     pending = agent.group.start.all_to_all(out, data)
@@ -184,11 +212,12 @@ def test_a_rank_short_of_memory_goes_on_only_with_the_result_that_counts(
     sent.set()
     with pytest.raises(OutcomeUnknown):
         pending.wait()
-    with pytest.raises(CollectiveError, match="no memory to complete"):
-        reform(agent, state, 0)
-    monkeypatch.setattr(operations.Operation, "deliver", deliver)
-    assert agent.group.reform().counted
-    assert out.tolist() == [7] * 8
+    reformed, _ = reform(agent, state, 0)
+    with pytest.raises(CollectiveError, match="counts, but its result could not be kept"):
+        pending.error.result  # noqa: B018
+    for name in "counted", "committed_step":
+        with pytest.raises(UnwrittenResult):
+            getattr(reformed, name)
 
 
 def test_half_of_an_operation_does_not_count(agent, state, two_steps):
@@ -452,7 +481,7 @@ def test_a_subgroup_does_not_send_on_what_a_failed_call_left(agent, state, monke
         other.commit()
         later.wait()
     else:
-        with pytest.raises(CollectiveError, match="earlier call on the same buffer failed"):
+        with pytest.raises(CollectiveError, match=r"same buffer failed|still using its buffer"):
             subgroup.all_to_all(data, out)
         assert isinstance(other.receive(), ipc.Abort) and data.tolist() == [1] * 8
     other.socket.close()

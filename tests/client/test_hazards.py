@@ -11,7 +11,6 @@ import pytest
 
 from tests.client.ranks import Job, succeed
 from tests.client.scripted import ScriptedAgent
-from tests.open_bugs import still_open
 from tests.waiting import eventually
 from timeweave import CollectiveError
 from timeweave.agent import ipc
@@ -61,17 +60,29 @@ def test_a_later_call_fails_whoever_has_looked_at_the_earlier_ones_error(agents,
         second.group.start.all_to_all(np.zeros(8, np.uint8), out)
 
 
-@still_open("any shared buffer fails it", "an earlier call on the same buffer", CollectiveError)
-def test_a_later_call_that_only_overwrites_the_buffer_does_not_fail(agents):
+def test_a_later_call_may_overwrite_a_failed_calls_buffer_once_that_has_raised(agents):
+    first, second = agents
+    out, data = np.zeros(8, np.uint8), np.ones(8, np.uint8)
+    pending = first.group.start.all_to_all(out, data)
+    first.send(ipc.Failed("host b is dead"))
+    catch(pending)
+    later = second.group.start.all_to_all(out, data)
+    second.commit(7)
+    later.wait()
+    assert out.tolist() == [7] * 8
+
+
+def test_until_then_it_is_told_to_wait_for_that_call(agents):
+    """Else a program that repeats the failed call would overwrite the later one's result."""
     first, second = agents
     out, data = np.zeros(8, np.uint8), np.ones(8, np.uint8)
     pending = first.group.start.all_to_all(out, data)
     first.send(ipc.Failed("host b is dead"))
     pending.join()
-    later = second.group.start.all_to_all(out, data)
-    second.commit(7)
-    later.wait()
-    assert out.tolist() == [7] * 8
+    with pytest.raises(
+        CollectiveError, match=r"keeps it until its wait\(\) raises.*host b is dead"
+    ):
+        second.group.start.all_to_all(out, data)
 
 
 def test_closing_a_group_does_not_hide_its_failed_call(agents, monkeypatch):
@@ -111,14 +122,14 @@ def test_only_a_later_connection_may_reuse_a_failed_calls_buffer(agents, tmp_pat
         second.group.start.all_to_all(np.zeros(8, np.uint8), out)
 
 
-def test_a_call_waits_for_one_of_another_connection(agents):
+def test_a_call_on_the_buffer_of_another_connections_open_call_is_refused(agents):
     first, second = agents
-    middle = np.zeros(8, np.uint8)
-    first.group.start.all_to_all(middle, np.ones(8, np.uint8))
-    (timer := threading.Timer(0.2, first.commit, [7])).start()
-    second.group.start.all_to_all(np.zeros(8, np.uint8), middle)
-    timer.join()
-    assert second.view(second.commit().buffers[0].data).tolist() == [7] * 8
+    middle, out = np.zeros((2, 8), np.uint8)
+    pending = first.group.start.all_to_all(middle, np.ones(8, np.uint8))
+    with pytest.raises(ValueError, match="another group's call is still using its buffer"):
+        second.group.start.all_to_all(out, middle)
+    first.commit(7)
+    assert pending.wait() and (middle.tolist(), out.tolist()) == ([7] * 8, [255] * 8)
 
 
 @pytest.mark.cluster

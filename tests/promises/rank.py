@@ -129,11 +129,13 @@ class Rank:
             outcome = self._until_in(group.reform)
             try:
                 counted = bool(outcome.counted)
+            except timeweave.UnwrittenResult:
+                counted = True
             except timeweave.OutcomeUnknown:
                 counted = self._own_verdict()
             self.note_joined(
                 group,
-                committed_step=outcome.committed_step,
+                committed_step=outcome.step,
                 counted=counted,
                 unreceived=[xxhash.xxh3_64_intdigest(each.data) for each in outcome.unreceived],
             )
@@ -143,17 +145,23 @@ class Rank:
         raised = [flight for flight in self._flights if flight.error]
         if not raised or not (self._message_raised or any(not each.pending for each in raised)):
             return None
-        first = raised[0].error
-        return first.counted if isinstance(first, timeweave.OutcomeUnknown) else False
+        with suppress(timeweave.OutcomeUnknown):
+            return raised[0].error.result is not None
+        return None
 
     def note_joined(self, group: timeweave.Group, **settled: object) -> None:
         in_place, self._calls, self._message_raised = self._raised_in_place(), 0, False
+        buffers_changed = self._hashes() != self._before
+        with suppress(timeweave.CollectiveError):  # its call is not settled, or `run` repeats it
+            if in_place and in_place.error.result is not None:
+                in_place.out[:] = in_place.error.result
+                self._before = self._hashes()
         self.note(
             record.Joined,
             group.generation,
             _ids(group),
             list(group.hosts),
-            buffers_changed=self._hashes() != self._before,
+            buffers_changed=buffers_changed,
             in_place=in_place and in_place.got(),
             **settled,
         )
@@ -226,8 +234,7 @@ class Rank:
         return raised if raised and raised.out is raised.data else None
 
     def _hashes(self) -> list[list[int]]:
-        in_place = self._raised_in_place()
-        return [flight.hashes() for flight in self._flights if flight is not in_place]
+        return [flight.hashes() for flight in self._flights]
 
     def _note_call(self, group: timeweave.Group, *fields: object, **more: object) -> None:
         self.note(record.Called, group.generation, self._calls, *fields, **more)

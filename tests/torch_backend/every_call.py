@@ -265,13 +265,15 @@ def subgroups(rank, size):
 def one_tensor_in_two_groups(rank, size):
     first, second = dist.new_group(), dist.new_group()
     total = torch.ones(4000)
-    works = [dist.all_reduce(total, group=g, async_op=True) for g in (first, first, second, first)]
+    for group in first, second:
+        works = [dist.all_reduce(total, group=group, async_op=True) for _ in range(2)]
+        works[-1].wait()  # which frees the tensor of the calls before it too
     parts = [torch.zeros(4000) for _ in range(size)]
-    works.append(dist.all_gather(parts, total, group=second, async_op=True))
+    works.append(dist.all_gather(parts, total, group=first, async_op=True))
     works.append(dist.all_reduce(parts[0], group=first, async_op=True))
-    works.append(dist.isend(parts[0], (rank + 1) % size, second))
-    works.append(dist.irecv(passed := torch.zeros(4000), (rank - 1) % size, second))
-    dist.all_reduce(passed)
+    works.append(dist.isend(parts[0], (rank + 1) % size, first))
+    works.append(dist.irecv(passed := torch.zeros(4000), (rank - 1) % size, first))
+    dist.all_reduce(passed, group=first)
     assert all(work.wait() for work in works)
     same(passed, torch.full((4000,), float(size**6)))
 

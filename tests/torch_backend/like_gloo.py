@@ -173,7 +173,7 @@ def a_queued_send_hears_of_its_own_peers_exit():
     group, x = dist.new_group(), data()
     dist.barrier(group)
     if rank == 0:
-        receive, send = dist.irecv(x, 1), dist.isend(x, 2, group)
+        receive, send = dist.irecv(x, 1, group), dist.isend(x, 2, group)
     if rank == 3:
         dist.destroy_process_group(group)
     while rank == 0 and not group.timeweave.failure:
@@ -184,26 +184,22 @@ def a_queued_send_hears_of_its_own_peers_exit():
     if rank == 2:
         dist.destroy_process_group(group)
     if rank == 0:
-        with pytest.raises(RuntimeError, match="rank 2"):
-            send.wait()
+        for work in send, receive:
+            with pytest.raises(RuntimeError, match="rank 2"):
+                work.wait()
     dist.barrier()
-    if rank == 1:
-        dist.send(x, 0)
-    assert rank or receive.wait()
 
 
 def a_group_is_destroyed_with_a_send_in_line():
     group, x, probes.PATIENCE_S = dist.new_group(), data(), 0
     if rank == 0:
-        receive, send = dist.irecv(x, 1), dist.isend(x, 2, group)
+        receive, send = dist.irecv(x, 1, group), dist.isend(x, 2, group)
         time.sleep(0.3)
         dist.destroy_process_group(group)
-        with pytest.raises(RuntimeError):
-            send.wait()
+        for work in send, receive:
+            with pytest.raises(RuntimeError):
+                work.wait()
     dist.barrier()
-    if rank == 1:
-        dist.send(x, 0)
-    assert rank or receive.wait()
 
 
 def diagnostics():

@@ -1,8 +1,9 @@
 """One of four ranks that compare random programs with Gloo. Run as: random_programs.py SEED...
 
 A program's calls are asynchronous, functional or compiled, in several groups, on views of one
-storage that differ by rank and may be empty. On Timeweave few are waited for, and with an odd seed
-PyTorch registers them all. On Gloo each runs alone, on copies.
+storage that differ by rank and may be empty. On Timeweave few are waited for, unless another
+group needs their bytes, and with an odd seed PyTorch registers them all. On Gloo each runs alone,
+on copies.
 """
 
 import random
@@ -34,6 +35,11 @@ def layer(move, x, ids, group):
     return move(x, ids, group) + total
 
 
+def addresses(views):
+    views = [getattr(each, "elem", each) for each in views]
+    return {it.data_ptr() + n * it.stride(0) * it.itemsize for it in views for n in range(len(it))}
+
+
 compiled_layer = torch.compile(layer, backend="aot_eager", fullgraph=True, dynamic=True)
 
 
@@ -47,6 +53,7 @@ class Program:
         self.storage = torch.tensor(numbers).view(ROWS, COLUMNS)
         self.results, self.works, self.options = [], [], dist.AllreduceOptions()
         self.open, self.seen, self.registers = [], [], seed % 2 == 1
+        self.group, self.uses = None, {}  # each work's group, and what it writes and uses
 
     def run(self):
         registered = torch._C._distributed_c10d._get_work_registry_size
@@ -64,7 +71,8 @@ class Program:
             call, index = self.shared.choice(kinds), self.shared.randrange(len(MEMBERS))
             draws = random.Random(self.shared.random())
             if self.rank in MEMBERS[index]:
-                call(self.groups[index], draws)
+                self.group = self.groups[index]
+                call(self.group, draws)
             pause, pick = self.own.random(), self.own.random()
             if self.works and pause < 0.1:
                 work = self.works[int(pick * len(self.works))]
@@ -77,6 +85,7 @@ class Program:
     def wait(self):
         while self.works:
             self.works.pop().wait()
+        self.uses.clear()
 
     def view(self, length):
         """Part of a row, of a column, or of a functional collective's result."""
@@ -84,9 +93,19 @@ class Program:
         first = self.own.randint(0, COLUMNS - length)
         return lines[self.own.randrange(len(lines))][first : first + length]
 
+    def take_over(self, outs, datas):
+        """Wait for the calls of other groups that own these bytes."""
+        written, used = addresses(outs), addresses([*outs, *datas])
+        for work, (group, its_written, its_used) in self.uses.items():
+            if group is not self.group and (written & its_used or used & its_written):
+                work.wait()
+        return self.group, written, used
+
     def start(self, call, outs, datas, needs_next=False):
         if not self.is_reference:
-            self.works.append(call(*outs, *datas))
+            use = self.take_over(outs, datas)
+            self.works.append(work := call(*outs, *datas))
+            self.uses[work] = use
             return
         copies = [each.clone(memory_format=torch.contiguous_format) for each in (*outs, *datas)]
         self.open.append(call(*copies))
@@ -169,6 +188,7 @@ class Program:
     def call_experts(self, group, draws):
         tokens = self.own.randint(0, 5)
         x = self.view(tokens)[:, None]
+        self.take_over([], [x])
         ids = torch.tensor([self.own.randrange(group.size()) for _ in x], dtype=int)[:, None]
         if draws.random() < 0.3 and group.size() == len(MEMBERS[0]):
             self.wait()  # the graph's own sums read `x`

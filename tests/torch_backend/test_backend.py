@@ -137,7 +137,7 @@ def test_a_killed_host_raises_in_every_survivor(tmp_path, wrapper):
         assert re.search(r"\bb\b", (tmp_path / f"error{rank}").read_text().splitlines()[0])
 
 
-def test_a_frozen_rank_is_reported_in_30_s_to_calls_behind_another_groups(bed, tmp_path):
+def test_a_frozen_rank_is_reported_in_30_s_to_calls_behind_a_late_message(bed, tmp_path):
     with bed.launch([sys.executable, str(HERE / "frozen_behind.py"), str(tmp_path)]):
         eventually((tmp_path / "queued").exists, timeout_s=200)
         errors = [tmp_path / "collective", tmp_path / "send"]

@@ -113,7 +113,7 @@ def test_a_failed_chain_of_calls_keeps_its_first_input(agent, group, first, seco
 
 @pytest.mark.parametrize("first", KINDS)
 @pytest.mark.parametrize("ends_first", [False, True])
-def test_a_call_fails_with_another_groups_call_that_was_to_write_its_input(
+def test_no_call_sends_what_another_groups_call_has_not_written(
     agent, group, other_agent, first, ends_first
 ):
     other, middle = process_group(other_agent), filled(0)
@@ -121,12 +121,10 @@ def test_a_call_fails_with_another_groups_call_that_was_to_write_its_input(
     if ends_first:
         agent.send(ipc.Failed("host b is dead"))
         eventually(work.is_completed, timeout_s=10)
-    later = direct(other, filled(0), middle)
-    if not ends_first:
-        agent.send(ipc.Failed("host b is dead"))
+    failed = r"earlier call on the same tensor .* host b is dead"
+    with pytest.raises(RuntimeError, match=failed if ends_first else r"wait\(\) for that call"):
+        direct(other, filled(0), middle)
     assert isinstance(other_agent.receive(), ipc.Abort)
-    with pytest.raises(RuntimeError, match=r"earlier call on the same tensor .* host b is dead"):
-        later.wait()
 
 
 def test_a_tensor_is_free_again_once_the_program_knows_of_the_failure(agent, group, other_agent):

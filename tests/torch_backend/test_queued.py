@@ -87,28 +87,37 @@ def test_views_that_share_no_byte_do_not_wait(agent, group, other_agent, other):
     assert work.wait()
 
 
-def test_calls_on_a_functional_result_are_ordered(agent, group, other_agent, other):
+def test_calls_on_a_functional_result_are_ordered(agent, group):
     result = functional(group, filled(1))
     agent.commit(3)
     result.trigger_wait()
     direct(group, result, filled(1))
-    direct(other, filled(0), result)
+    direct(group, filled(0), result)
     agent.commit()
-    assert sent_by(other_agent) == [7] * 8
+    assert sent_by(agent) == [7] * 8
 
 
-def test_a_queued_call_leaves_a_functional_results_wait_alone(agent, group, other_agent, other):
+def test_another_groups_call_waits_for_a_functional_result(agent, group, other_agent, other):
+    registered = torch._C._distributed_c10d._get_work_registry_size
+    before, result = registered(), functional(group, filled(1))
+    threading.Timer(0.3, agent.commit).start()
+    direct(other, filled(0), result)
+    assert (result + 0).tolist() == sent_by(other_agent) == [7] * 8
+    assert registered() == before
+
+
+def test_a_queued_call_leaves_a_functional_results_wait_alone(agent, group):
     registered = torch._C._distributed_c10d._get_work_registry_size
     torch.ops._c10d_functional.wait_tensor(filled(0))  # its first use is slow
-    before, result, first = registered(), functional(group, filled(1)), filled(0)
-    ahead = direct(other, first, filled(1))
-    direct(other, first, result)  # which does not block
-    other_agent.commit()
+    before, ahead = registered(), direct(group, first := filled(0), filled(1))
+    result = functional(group, filled(1))
+    direct(group, first, result)  # which does not block
+    agent.commit()
     ahead.wait()
     time.sleep(0.2)  # for the queue's thread to get there first
     assert registered() == before + 1
     threading.Timer(0.3, agent.commit).start()
-    assert (result + 0).tolist() == sent_by(other_agent) == [7] * 8
+    assert (result + 0).tolist() == sent_by(agent) == [7] * 8
     assert registered() == before
 
 
@@ -134,43 +143,30 @@ def test_only_the_callers_own_look_at_a_failure_frees_the_tensor(agent, group, o
         direct(other, filled(0), tensor).wait(timedelta(seconds=10))
 
 
-def test_a_failed_call_spares_what_a_healthy_one_has_yet_to_read(agent, group, other_agent, other):
-    x, y, held_up = filled(1), filled(0), filled(0)
-    direct(group, y, filled(2))
-    direct(other, held_up, filled(2))
-    direct(other, held_up, x)
-    failing = direct(group, x, y)
-    agent.send(ipc.Failed("host b is dead"))
-    eventually(failing.is_completed, timeout_s=10)
-    other_agent.commit()
-    assert sent_by(other_agent) == [1] * 8
+@pytest.mark.parametrize("reader", ["running", "queued", "of a part"])
+def test_a_call_never_begins_on_what_another_groups_call_has_yet_to_read(
+    agent, group, other_agent, other, reader
+):
+    """If it began and failed, the same bytes would have to be both marked and kept."""
+    whole, out = filled(1).repeat(2), filled(0)
+    if reader == "queued":
+        direct(other, out, filled(2))
+    reading = direct(other, out, whole[:8])
+    written = whole if reader == "of a part" else whole[:8]
+    with pytest.raises(RuntimeError, match=r"another group's call .* wait\(\) for that call first"):
+        direct(group, written, torch.zeros_like(written))
+    assert isinstance(agent.receive(), ipc.Abort)
+    if reader == "queued":
+        other_agent.commit()
+    assert other_agent.view(other_agent.commit().buffers[0].data).tolist() == [1] * 8
+    assert reading.wait() and whole.tolist() == [1] * 16
 
 
-def test_a_readers_input_outlasts_the_failure_of_both_calls(agent, group, other_agent, other):
-    reader = direct(other, filled(0), shared := filled(1))
-    for its_agent, work in (agent, direct(group, shared, filled(2))), (other_agent, reader):
-        its_agent.send(ipc.Failed("host b is dead"))
-        with pytest.raises(RuntimeError, match="host b is dead"):
-            work.wait()
-        assert shared.tolist() == [1] * 8
-
-
-def test_a_readers_end_marks_no_later_result(agent, group, other_agent, other):
-    whole = filled(1).repeat(2)
-    reader, failing = direct(other, filled(0), whole[:8]), direct(group, whole, filled(2).repeat(2))
-    agent.send(ipc.Failed("host b is dead"))
-    with pytest.raises(RuntimeError, match="host b is dead"):
-        failing.wait()
-    whole[8:] = 3
-    other_agent.commit()
-    assert reader.wait() and whole[8:].tolist() == [3] * 8
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the mark would be sent by a call that succeeds"
-)
 def test_a_failed_calls_output_is_marked_though_another_reads_it(agent, group, other_agent, other):
-    direct(other, filled(0), shared := filled(1))
+    """The call is refused while the other one reads. So this is the only way in which it fails."""
+    reading = direct(other, filled(0), shared := filled(1))
+    other_agent.commit()
+    reading.wait()
     failing = direct(group, shared, filled(2))
     agent.send(ipc.Failed("host b is dead"))
     eventually(failing.is_completed, timeout_s=10)
@@ -182,11 +178,11 @@ def test_a_chained_error_keeps_its_global_ranks(agent, group, other_agent):
     from timeweave.client.torch.runner import Runner
 
     other = TimeweaveProcessGroup(Runner(other_agent.group, [0, 1], [0, 2], MINUTE), None)
-    direct(group, tensor := filled(0), filled(1))
-    work = direct(other, filled(0), tensor)
+    work = direct(group, tensor := filled(0), filled(1))
     agent.send(ipc.Failed("rank 1 on host b has left"))
+    eventually(work.is_completed, timeout_s=10)
     with pytest.raises(RuntimeError, match="failed: rank 1 on host b has left"):
-        work.wait()
+        direct(other, filled(0), tensor)
 
 
 def two_dtypes():
@@ -246,25 +242,25 @@ def own_timeout(group, out, data):
     return group.all_to_all_single(out, data, [], [], MOMENT)
 
 
-@pytest.mark.parametrize("by_future", [False, True])
 @pytest.mark.parametrize("trouble", ["death", "group's timeout", "call's timeout"])
-def test_a_call_behind_another_groups_hears(group, other_agent, other, trouble, by_future):
-    stuck = direct(group, tensor := filled(0), filled(1))
+def test_a_call_behind_another_groups_functional_result_hears(
+    agent, group, other_agent, other, trouble
+):
+    result = functional(group, filled(1))
     if trouble == "group's timeout":
         other.set_timeout(MOMENT)
-    work = (own_timeout if trouble == "call's timeout" else direct)(other, filled(0), tensor)
     if trouble == "death":
-        other_agent.send(ipc.Failed("host b is dead"))
+        threading.Timer(0.2, other_agent.send, [ipc.Failed("host b is dead")]).start()
     with pytest.raises(RuntimeError, match=r"host b is dead|0\.1 s"):
-        (work.get_future() if by_future else work).wait()
-    assert not stuck.is_completed()
+        (own_timeout if trouble == "call's timeout" else direct)(other, filled(0), result)
+    agent.commit()
+    assert (result + 0).tolist() == [7] * 8
 
 
-def test_a_waits_timeout_holds_behind_another_group(group, other):
-    stuck = direct(group, tensor := filled(0), filled(1))
+def test_a_waits_timeout_holds_for_a_queued_call(group):
+    direct(group, tensor := filled(0), filled(1))
     with pytest.raises(RuntimeError, match=r"timeout of 0\.1 s ran out"):
-        direct(other, filled(0), tensor).wait(MOMENT)
-    assert not stuck.is_completed()
+        direct(group, filled(0), tensor).wait(MOMENT)
 
 
 def test_a_calls_own_timeout_reaches_its_future(group):

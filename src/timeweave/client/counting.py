@@ -16,9 +16,9 @@ from __future__ import annotations
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, NamedTuple, cast
 
-from timeweave.client.errors_met import NOBODY_KNOWS, Book, Entry, Unknown
+from timeweave.client.doubt import NOBODY_KNOWS, Doubt, Unknown, last_unwritten
+from timeweave.client.errors_met import Book, Entry
 from timeweave.client.ledger import Ledger
-from timeweave.client.withheld import TAKEN_BACK
 
 if TYPE_CHECKING:
     from timeweave.client.pairs import Pairs
@@ -78,19 +78,19 @@ class Meant(NamedTuple):
             verdicts.add(False)
         elif self.no_call:
             verdicts |= {True, not lost_call}
-        if verdicts == {False}:
-            return False
-        if verdicts == {True}:
-            if not any(map(_lacks_a_result, self.entries)):
-                return True
-            reason = TAKEN_BACK
-        elif unsettled := self.books_in_doubt():
+        if verdicts in ({False}, {True}):
+            return True in verdicts
+        if unsettled := self.books_in_doubt():
             reason = NOBODY_KNOWS if set(own).intersection(unsettled) else UNSETTLED
         else:
             reason = NONE_RAISED if self.no_call else DIFFERING
         return cast(bool, Unknown(reason))
 
-
-def _lacks_a_result(entry: Entry) -> bool:
-    book = entry.book
-    return isinstance(book, Ledger) and bool(book.withheld(book.step_of(entry.number)))
+    def unwritten(self) -> Doubt | None:
+        """A call that counts if these do, and whose result is not in its buffer."""
+        for book, number, *_ in self.entries:
+            if isinstance(book, Ledger) and (
+                it := last_unwritten(book.unknown, book.step_of(number))
+            ):
+                return it
+        return None

@@ -98,4 +98,4 @@ class Descendants:
         for each in doubted:
             self._known.get(each, set()).add(group)
             if each.key in steps:
-                each.ledger.settle(steps[each.key], by_parent=True)
+                each.ledger.settle(steps[each.key])

@@ -17,14 +17,12 @@ import itertools
 import threading
 from collections.abc import Callable
 from enum import IntEnum
-from typing import NamedTuple, NoReturn, Protocol
+from typing import NamedTuple, Protocol
 
-from timeweave.errors import OutcomeUnknown
 from timeweave.model.cause import Cause
 from timeweave.remote.rendezvous import without_numbers
 
 MAX_ELSEWHERE = 256  # errors in subgroups that the program has left behind
-NOBODY_KNOWS = "the controllers and the ranks that are left no longer know how its step ended"
 
 _order = itertools.count(1)
 
@@ -58,19 +56,6 @@ class Entry(NamedTuple):
     @property
     def verdict(self) -> bool | None:
         return self.book.verdict(self.number)
-
-
-class Unknown:
-    """In place of True or False. A loop that tests it cannot take it for either."""
-
-    def __init__(self, reason: str) -> None:
-        self.reason = reason
-
-    def __bool__(self) -> NoReturn:
-        raise OutcomeUnknown(f"it is not known whether the call that raised counts: {self.reason}")
-
-    def __repr__(self) -> str:
-        return "Unknown"
 
 
 class _Meeting(NamedTuple):

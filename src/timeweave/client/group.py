@@ -30,6 +30,7 @@ from timeweave.client.calls import Calls
 from timeweave.client.channel import Channel
 from timeweave.client.counting import Meant
 from timeweave.client.descendants import Descendant
+from timeweave.client.doubt import last_unwritten
 from timeweave.client.entry import tries_from_entry
 from timeweave.client.environment import Identity, identify
 from timeweave.client.errors_met import ErrorsMet
@@ -44,7 +45,7 @@ from timeweave.client.memory import allocate
 from timeweave.client.nesting import is_from_a_call
 from timeweave.client.pairs import Pairs
 from timeweave.client.pending import Receipt
-from timeweave.client.reformed import IncompleteStep, Reformed, Removed
+from timeweave.client.reformed import Reformed, Removed
 from timeweave.client.standstill import called_steps
 from timeweave.client.transfer import Transfer
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
@@ -233,6 +234,7 @@ class Group:
         self._admission: Admission | None = None  # these two until a reform has returned
         self._entering: Shielded[Reformed] | None = None
         self._untold: Reformed | None = None  # the outcome of one that was interrupted
+        self._unwritten_at: int | None = None  # the last `step` that hid an unwritten result
         self._meant = Meant([])  # by its `counted`
         self._orphans: list[Pairs] = []  # the messages of closed subgroups that it asks about
         self._doubted: list[Descendant] = []  # and the subgroups' steps
@@ -517,9 +519,10 @@ class Group:
     ) -> Reformed:
         """Agree with the other survivors on the members and on the last step that counts.
 
-        Call it after an error, or on all ranks at any time. `rank` and `size` may change, and the
-        group never grows. Raises CollectiveError, and may be called again, if this rank does not
-        get in. Two keywords each lift a restriction, if all who come give them:
+        Call it after an error, whose `result` then says how its call ended, or on all ranks at any
+        time. It writes into no buffer. `rank` and `size` may change, and the group never grows.
+        Raises CollectiveError, and may be called again, if this rank does not get in. Two keywords
+        each lift a restriction, if all who come give them:
 
         - `min_size`: fewer than half of the group may go on, if they number at least so many.
         - `discard`: a minority that cannot know whether its last step counts goes on without it,
@@ -582,8 +585,6 @@ class Group:
         gave_up = self._gave_up or (self._family.has_aborted and any(it._gave_up for it in tree))
         self._meant = meant = Meant.find([(it._channel.ledger, it._pairs) for it in tree], gave_up)
         self._doubted = self._descendants.doubted(self._request.group, meant.books_in_doubt())
-        for doubted in self._doubted:
-            doubted.ledger.note_parents_reform(sys.exception(), self._family.is_under_run)
         questions = tuple(each.question() for each in self._doubted)
         self._orphans = self._descendants.closed_below(self._request.group)
         theirs = (each for orphan in self._orphans for each in orphan.questions())
@@ -645,7 +646,8 @@ class Group:
             unreceived = untold.unreceived + unreceived
             theirs = untold.unreceived_in_subgroups + theirs
         counted = self._meant.counted((old.ledger, self._pairs), answer.lost_call)
-        rest = counted, self._result(settled_step), unreceived, theirs
+        result = self._result(settled_step)
+        hidden = self._hidden_results(counted is True, result is not None, settled_step)
         self._forget_failures()
         for group in self._tree():
             group._gave_up, group._channel.ledger.seen = False, group._channel.ledger.whole_step
@@ -653,12 +655,27 @@ class Group:
         self._enter(agent, answer, old.seat.arrival_timeout_s)
         old.ledger.met.close(by_reform=True)
         self._descendants.forget(self._orphans)
+        for ledger in old.ledger, *(each.ledger for each in self._doubted):
+            ledger.note_reform()
         self._orphans, self._doubted, self._meant = [], [], Meant([])
         self._admission, step = None, self._channel.seat.first.committed_step
-        if settled_step is not None and old.ledger.withheld(settled_step):
-            step = IncompleteStep(step)
+        if "committed_step" in hidden or self._unwritten_at == step:  # it may reform twice
+            self._unwritten_at = step
+            hidden.setdefault("committed_step", None)
+        rest = unreceived, theirs, counted, result, hidden
         self._untold = outcome = Reformed(self.members, self.generation, step, *rest)
         return outcome
+
+    def _hidden_results(self, counted: bool, has_result: bool, step: int | None) -> dict[str, Any]:
+        """The unwritten result that each of the outcome's fields would hide, if it hides one."""
+        meant = self._meant.unwritten()
+        own = None if step is None else last_unwritten(self._channel.ledger.unknown, step)
+        hiding = {
+            "counted": meant if counted else None,
+            "committed_step": own,
+            "result": meant if has_result else None,
+        }
+        return {name: doubt.spare for name, doubt in hiding.items() if doubt}
 
     def _result(self, settled_step: int | None) -> Any:
         """Of a dispatch or combine that raised and counts, here or else in a subgroup."""

@@ -1,8 +1,13 @@
-"""Keeps calls and messages that share memory in order, in all of a process's groups.
+"""Which calls and messages of a process may use the same bytes.
 
-Two rules make any chain of calls safe to repeat from the first that failed. A call that shares
-written bytes with an earlier one uses them only once that has succeeded. And the marking of a
-failed call's output spares every byte that a call which has yet to succeed would read.
+Two calls *share* a buffer if they use the same bytes, and one of them writes there.
+
+1. In one group, the later call uses the buffer only once the earlier one has succeeded.
+2. One group owns a buffer at a time: a call that shares one with another group's open call is
+   refused. So no call that can succeed uses the output that a failed call must mark.
+3. A call that has failed keeps its buffers until the program knows of that. A later call that
+   shares one fails too, in any group.
+4. A mark spares the inputs of calls that have failed, so a chain of calls can be repeated.
 """
 
 from __future__ import annotations
@@ -16,11 +21,10 @@ from typing import TYPE_CHECKING, TypeAlias, cast
 
 import numpy as np
 
-from timeweave.client.arguments import overlap, poison
+from timeweave.client.arguments import RefusedCall, overlap, poison
 from timeweave.client.ledger import OpenCall
 from timeweave.client.remains import Remains
 from timeweave.client.spans import Spans
-from timeweave.client.withheld import Withheld
 from timeweave.errors import CollectiveError
 from timeweave.model.cause import Cause, Kind
 from timeweave.remote.rendezvous import without_numbers
@@ -32,7 +36,11 @@ Use: TypeAlias = "OpenCall | Transfer"
 
 MAX_SPARED = 1024  # past this, a program that calls on and on gets its outputs back unmarked
 MAX_REMAINS = 1024
-EARLIER_FAILED = "an earlier call on the same buffer failed"
+EARLIER_FAILED = "an earlier call on the same buffer failed, and keeps it until its wait() raises"
+OWNED = (
+    "another group's call is still using its buffer. Since 0.7, one group owns a buffer at a time: "
+    "wait() for that call first"
+)
 
 
 class Uses:
@@ -44,7 +52,6 @@ class Uses:
         self.sends: Spans[Transfer] = Spans()
         self.receives: Spans[Transfer] = Spans()
         self.remains: dict[Remains, None] = {}  # of closed groups
-        self.withheld: set[weakref.ref[Withheld]] = set()
         self.running_callbacks: set[object] = set()
 
 
@@ -92,13 +99,13 @@ class Hazards:
     def enter(
         self, group: object, outs: list[np.ndarray], datas: list[np.ndarray], waits: bool = True
     ) -> list[Use]:
-        """Let calls end if they write what a new one uses, or read what it writes.
+        """Let the group's calls end if they share a buffer with a new one.
 
         Unless it `waits`, it returns open ones, and the new call must wait for their success.
-        Raises CollectiveError if one fails, unless the thread that started it has caught that.
+        Raises RefusedCall by rule 2, and CollectiveError by rule 3.
         """
         uses, earlier = self._uses, list[Use]()
-        if not (uses.calls or uses.transfers or uses.remains or uses.withheld):
+        if not (uses.calls or uses.transfers or uses.remains):
             return []
         for remains in uses.remains.copy():
             if remains not in self._bygone and _conflicts(remains, outs, datas):
@@ -109,14 +116,13 @@ class Hazards:
         for each in near if waits else _without_implied(near, earlier):
             pending = each.pending
             if not (pending.has_raised or each in self._bygone) and _conflicts(each, outs, datas):
+                if pending._channel is not group and pending.outcome is None:
+                    raise RefusedCall(OWNED)
                 if waits:
                     pending.let_end()
                 if isinstance(outcome := pending.outcome, CollectiveError):
                     raise self.error_behind(each, group)
                 earlier += [] if outcome else [each]
-        for reference in uses.withheld.copy():
-            if (result := reference()) and overlap(result.outs, outs + datas):
-                result.forfeit()
         return earlier
 
     def error_behind(self, failed: Use, group: object) -> CollectiveError:
@@ -126,9 +132,11 @@ class Hazards:
         return _earlier_failed(text, self._cause_behind(failed))
 
     def _cause_behind(self, failed: Use) -> Cause | None:
-        """Another connection's ids may be those of other ranks here."""
-        pending = failed.pending
-        return cause_of(pending.outcome) if pending._channel.hazards is self else None
+        """Another connection's ids may be those of other ranks here, but its hosts are the same."""
+        cause = cause_of(failed.pending.outcome)
+        if cause and failed.pending._channel.hazards is not self:
+            return Cause(cause.kind, (), cause.hosts, cause.links)
+        return cause
 
     def _near(self, outs: list[np.ndarray], datas: list[np.ndarray]) -> list[Use]:
         uses, near = self._uses, list[Use](self.calls.copy())
@@ -147,10 +155,6 @@ class Hazards:
         if listed := self._uses.transfers.get(transfer):
             listed[1].pop(transfer, None)
             self._uses.transfers.pop(transfer, None)
-
-    def watch(self, result: Withheld) -> None:
-        """A later call on its buffer takes that back."""
-        self._uses.withheld.add(weakref.ref(result, self._uses.withheld.discard))
 
     def mark_refused(self, group: object, outs: list[np.ndarray], datas: list[np.ndarray]) -> None:
         """Poison the outputs of a call that did not start."""

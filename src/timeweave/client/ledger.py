@@ -3,7 +3,7 @@
 A call ends in one of three ways:
 
 - its last step committed: success;
-- its last step is held, and the agent did not rule out a commit: OutcomeUnknown;
+- its last step is held, and the agent did not rule out a commit: OutcomeUnknown, with the result;
 - otherwise: CollectiveError, with the output poisoned.
 
 A call that an exception interrupts ends in one of these ways too, if it has been added. So whether
@@ -21,19 +21,19 @@ import contextlib
 from collections import deque
 from collections.abc import Callable, Iterator
 from math import inf
-from typing import Any, cast
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
 
 from timeweave.agent import ipc
 from timeweave.client.arguments import poison
-from timeweave.client.errors_met import NOBODY_KNOWS, ErrorsMet, Unknown, Way
+from timeweave.client.doubt import Doubt, last_unwritten
+from timeweave.client.errors_met import ErrorsMet, Way
 from timeweave.client.memory import take_back
 from timeweave.client.operations import Operation
 from timeweave.client.pending import Pending, Receipt
 from timeweave.client.programs import Arguments, Program
-from timeweave.client.withheld import Withheld
 from timeweave.errors import CollectiveError, OutcomeUnknown
 from timeweave.model.cause import Cause
 from timeweave.model.membership import Membership
@@ -53,7 +53,6 @@ class OpenCall:
         self.held: list[ipc.Held] = []
         self.packable_bytes = self.saved_bytes = 0
         self.delivered = False
-        self.withheld: Withheld | None = None  # if it has raised OutcomeUnknown undelivered
 
     @property
     def outs(self) -> list[np.ndarray]:
@@ -82,6 +81,16 @@ class OpenCall:
             self.operation.deliver()
             self.delivered = True
 
+    def hold_result(self, keeps_result: bool) -> None:
+        """It may not count, so this writes only the outputs that overwrite no input."""
+        apart = []
+        if self.operation.overwrites_input and not self.delivered:
+            apart = self.operation.deliver_apart()
+        else:
+            self.deliver()
+        if keeps_result:
+            self.pending.held = self.operation.result(apart)
+
     def receipt(self) -> Receipt:
         first, last = self.held[0], self.held[-1]  # a call has one step or two
         versions = (first.version,) if first is last else (first.version, last.version)
@@ -101,7 +110,7 @@ class Ledger:
         self.cause = Cause()  # of its generation's end
         self.open: deque[OpenCall] = deque()
         self.unsent: deque[OpenCall] = deque()  # those with a step that the agent has yet to get
-        self.unknown: list[OpenCall] = []  # those that raised OutcomeUnknown
+        self.unknown: list[Doubt] = []  # of the calls that raised OutcomeUnknown
         self.resumed_in: Membership | None = None  # its generation, if that is not its first
         self._labelled: deque[int] = deque(maxlen=2)  # the latest steps that were fallbacks
         self.unreturned: dict[float, list[Any]] = {}  # tokens' results, until their calls return
@@ -112,7 +121,7 @@ class Ledger:
 
     @property
     def progress(self) -> Progress:
-        held = self.unknown[-1].last_step if self.unknown else self.committed
+        held = self.unknown[-1].step if self.unknown else self.committed
         return Progress(self.committed, held, self._certain)
 
     @property
@@ -161,7 +170,7 @@ class Ledger:
 
     def unseen(self) -> list[float]:
         """Numbers that stand for all the calls whose ends the program has not seen."""
-        numbers = [self.returned + self._skipped, *(call.pending.number for call in self.unknown)]
+        numbers = [self.returned + self._skipped, *(each.number for each in self.unknown)]
         numbers.append(self.whole_step)
         return [each for each in numbers if self.seen < each <= self.whole_step]
 
@@ -211,73 +220,66 @@ class Ledger:
                 call.delivered = False
                 self.unsent.append(call)
 
-    def fail(self, calls: list[OpenCall], certain: bool, agent_let_go: bool) -> None:
-        """Leave these calls' buffers as a failure must. `errors` then says how each one ends."""
+    def fail(
+        self, calls: list[OpenCall], certain: bool, agent_let_go: bool, keeps_results: bool
+    ) -> None:
+        """Leave these calls' buffers as a failure must. `errors` then says how each one ends.
+
+        `keeps_results` says whether the program can reform, and then ask for them.
+        """
         self._certain = certain
         last = self.committed if certain else self.held
-        self.unknown = [call for call in calls if call.last_step <= last]
-        self._last_possible = self.unknown[-1].last_step if self.unknown else self.returned
+        unknown = [call for call in calls if call.last_step <= last]
+        for call in unknown:
+            call.pending.doubt = Doubt(
+                call.pending.number, call.last_step, is_unwritten=keeps_results
+            )
+            self.unknown.append(call.pending.doubt)
+        self._last_possible = unknown[-1].last_step if unknown else self.returned
         if not agent_let_go:  # it may wake and go on using them
             written = {region.segment for call in calls for region in call.operation.lent_outs}
             take_back((region for call in calls for region in call.operation.lent), written)
-        for call in self.unknown:
-            with contextlib.suppress(MemoryError):  # it is withheld then
-                if call.operation.overwrites_input:
-                    call.operation.deliver_apart()
-                else:
-                    call.deliver()
+        for call, doubt in zip(unknown, self.unknown, strict=True):
+            with contextlib.suppress(MemoryError):  # reading its result then raises
+                call.hold_result(keeps_results)
+            doubt.is_unwritten &= not call.delivered
+            doubt.spare = call.pending.held if doubt.is_unwritten else None
+            doubt.follows_unwritten = bool(last_unwritten(self.unknown, doubt.step - 1))
         for call in calls:
             call.operation.cancel()
-        for call in calls[len(self.unknown) :]:
+        for call in calls[len(unknown) :]:
             if call.operation.own_blocks:
                 call.operation.own_blocks.cancel()
             poison(call.operation.outs, call.operation.datas)
-        for call in self.unknown:
-            call.withheld = None if call.delivered else Withheld(call.operation)
 
     def errors(
         self, calls: list[OpenCall], reason: str, in_doubt: Callable[[str, str], OutcomeUnknown]
     ) -> Iterator[CollectiveError]:
         advice = "the result is here, and reform() will say whether it counts"
         for call in calls:
-            is_unknown = call in self.unknown
-            error = in_doubt(reason, advice) if is_unknown else CollectiveError(reason)
+            error = in_doubt(reason, advice) if call.pending.doubt else CollectiveError(reason)
             yield error.with_fields(self.cause)
 
     @property
     def has_doubts(self) -> bool:
         return bool(self.unknown) and not self._settled
 
-    def withheld(self, step: float) -> tuple[Withheld, ...]:
-        """The results up to that step which are not in their buffers."""
-        results = (it.withheld for it in self.unknown if it.withheld and it.last_step <= step)
-        return tuple(each for each in results if not each.is_written)
-
-    def note_parents_reform(self, handled: BaseException | None, is_under_run: bool) -> None:
-        """`run` repeats the whole step, and has no use for a subgroup's result."""
-        for call in self.unknown:
-            if result := call.withheld:
-                pending = call.pending
-                has_met = pending.was_polled or self.met.has_raised_at(self, pending.number)
-                has_gone_on = has_met and not pending.has_led_to(handled)
-                result.is_passed_over = has_gone_on or is_under_run
-
-    def settle(self, settled_step: int, by_parent: bool = False) -> None:
-        for call in self.unknown:
-            counts, result = call.last_step <= settled_step, call.withheld
-            if result and not counts:
-                result.forfeit()
-            elif result and not (by_parent and result.is_passed_over):
-                result.write()
-            if isinstance(error := call.pending.outcome, OutcomeUnknown):
-                error.settle(counts, result.counted if result and counts else None)
+    def settle(self, settled_step: int) -> None:
+        for doubt in self.unknown:
+            doubt.counts = doubt.step <= settled_step
         self._last_possible = min(settled_step, max(self.progress.held, self.returned))
         self._settled, self.unreachable = True, ()
 
     def leave_in_doubt(self, settled_step: int) -> None:
         """The group has gone on from this step, though lost ranks may have returned from more."""
-        for call in self.unknown:
-            if call.last_step > settled_step:
-                self._unknowable.add(call.last_step)
-                if isinstance(error := call.pending.outcome, OutcomeUnknown):
-                    error.settle(None, lambda: cast(bool, Unknown(NOBODY_KNOWS)))
+        for doubt in self.unknown:
+            if doubt.step > settled_step:
+                self._unknowable.add(doubt.step)
+                doubt.is_unknowable = True
+
+    def note_reform(self) -> None:
+        """A reform of this group, or of a parent, has made its outcome."""
+        for doubt in self.unknown:
+            doubt.has_met_a_reform = True
+            if doubt.counts is not None:
+                doubt.spare = None

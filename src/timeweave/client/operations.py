@@ -91,14 +91,24 @@ class Operation:
         if self.program.finish:
             self.program.finish()
 
-    def deliver_apart(self) -> None:
-        """The same for those of a process's ranks whose outputs overwrite no input."""
-        apart = [not arguments.overlap([out], self.datas) for out in self.outs]
-        if any(apart):
-            if then := self.program.steps[-1].then:
-                then()
-            stores = (each for each in self.program.stores if apart[each.position])
-            copying.copy([(_part(self.outs, each), each.twin) for each in stores])
+    def deliver_apart(self) -> list[tuple[np.ndarray, np.ndarray]]:
+        """In place of `deliver` for a call that overwrites an input, and may not count.
+
+        It writes only the outputs that overwrite none, as some of a process's ranks' may be.
+        Returns each other output, with the scratch memory that has its result.
+        """
+        if then := self.program.steps[-1].then:
+            then()
+        results = [(self.outs[each.position], each.twin) for each in self.program.stores]
+        copying.copy([it for it in results if not arguments.overlap([it[0]], self.datas)])
+        return [it for it in results if arguments.overlap([it[0]], self.datas)]
+
+    def result(self, apart: list[tuple[np.ndarray, np.ndarray]]) -> Any:
+        """For its error. `apart` is from `deliver_apart`, and those results are copied."""
+        copies = {id(out): twin.copy() for out, twin in apart}
+        arrays = self.outs if len(self.outs) == len(self.datas) else self.datas  # a root has no out
+        results = [copies.get(id(each), each) for each in arrays] or [np.empty(0)]
+        return results if len(results) > 1 else results[0]
 
 
 def _feeders(fed: dict[int, Fed], arrays: list[np.ndarray], is_input: bool) -> dict[int, Feeder]:

@@ -44,6 +44,7 @@ from timeweave.client.bell import Bell
 from timeweave.client.channel import FORKED, Channel
 from timeweave.client.copying import copy
 from timeweave.client.descendants import Descendant
+from timeweave.client.doubt import Doubt
 from timeweave.client.errors_met import Way
 from timeweave.client.hazards import Use, cause_of
 from timeweave.client.joining import GREETING_S
@@ -51,7 +52,7 @@ from timeweave.client.pending import Notifier, Receipt
 from timeweave.client.route import ABORTED, Failure, Route, like
 from timeweave.client.stuck import has_callback
 from timeweave.client.transfer import CHECK_S, Arrival, Transfer, Unreceived
-from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
+from timeweave.errors import CollectiveError, InputError
 from timeweave.model.cause import Cause, Kind
 from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import Message, Question, launch_name, route_family, shorten
@@ -95,7 +96,7 @@ class Pairs:
         self._unfinished: set[int] = set()
         self._unseen: set[int] = set()  # those whose ends the program has not looked at
         self._was_cancelled = False  # by `close` or by all other ranks', with nothing wrong
-        self._doubts: dict[Message, Transfer] = {}
+        self._doubts: dict[Message, Doubt] = {}
         self._untaken: dict[Message, Unreceived] = {}  # in doubt too, but with no receive
         self._family = route_family(channel.seat.first, group.generation)
         self._has_parent = launch_name(channel.seat.first.group) != channel.seat.first.group
@@ -311,12 +312,10 @@ class Pairs:
         return bool(self._set_aside or self._untaken)
 
     def settle(self, counted: Collection[Message]) -> None:
-        for message in self._doubts.keys() & counted:
-            self._doubts[message].counted = True
-            self._lost.discard(self._doubts[message].number)
-        for transfer in self._doubts.values():
-            if isinstance(transfer.outcome, OutcomeUnknown):
-                transfer.outcome.settle(transfer.counted)
+        for message, doubt in self._doubts.items():
+            doubt.counts = bool(doubt.counts) or message in counted
+            if doubt.counts:
+                self._lost.discard(int(doubt.number))
         self._settled, self.unreachable = True, ()
 
     def unreceived(self, counted: Collection[Message]) -> tuple[Unreceived, ...]:
@@ -497,8 +496,8 @@ class Pairs:
             if self.failure and not any(each.stepping for each in self._routes.values()):
                 self._fail_the_rest(self.failure)
             later, self._later = self._later, []
-        for each in later:
-            each()
+        while later:  # emptied, since an error's traceback may keep this frame
+            later.pop(0)()
         if self.failure:
             self._bell.ring()
 
@@ -530,7 +529,8 @@ class Pairs:
         else:
             transfer = route.queue.popleft()
         self._fail(failure)
-        self._doubts[message] = transfer
+        self._doubts[message] = transfer.doubt = Doubt(transfer.number)
+        transfer.held = transfer.array
         advice = "reform() will say whether it counts"
         self.end(transfer, self.group._family.in_doubt(failure.reason, advice))
 

@@ -21,6 +21,7 @@ from timeweave.errors import CollectiveError, OutcomeUnknown, TimeweaveError
 
 if TYPE_CHECKING:
     from timeweave.client.channel import Channel
+    from timeweave.client.doubt import Doubt
     from timeweave.client.family import Family
 
 log = logging.getLogger(__name__)
@@ -81,6 +82,9 @@ class Notifier:
     has_raised = False  # to the thread that started it, which then decides what follows
     _owed: dict[object, Notifier]  # once it has a callback
     _told: weakref.ref[CollectiveError] | None = None
+    # For the group's own use, if it ends in OutcomeUnknown:
+    doubt: Doubt | None = None
+    held: Any = None  # its result, which only the program's handle and errors keep
 
     def __init__(self) -> None:
         # These two are for the group's own use.
@@ -140,16 +144,9 @@ class Notifier:
         assert isinstance(outcome, CollectiveError)
         if (error := self._told() if self._told else None) is None:
             self._told = weakref.ref(error := copy.copy(outcome))
-            if isinstance(error, OutcomeUnknown) and isinstance(outcome, OutcomeUnknown):
-                error.settle(None, lambda: outcome.counted)
+            if isinstance(error, OutcomeUnknown):
+                error.hold(self.doubt, self.held)
         return error
-
-    def has_led_to(self, error: BaseException | None) -> bool:
-        """For the group's own use: whether that is its error, or came while that was handled."""
-        told = self._told() if self._told else None
-        while error is not None and error is not told:
-            error = error.__context__
-        return error is not None
 
     def _note_raising(self) -> None:
         if threading.get_ident() == self._starter and not _is_calling_back():
@@ -173,8 +170,6 @@ class Notifier:
 
 class Pending(Notifier):
     """A call in flight. Until it is done, leave its buffers alone."""
-
-    was_polled = False  # after it had failed; for the group's own use
 
     def __init__(self, channel: Channel) -> None:
         self._channel, self._starter = channel, threading.get_ident()
@@ -211,7 +206,7 @@ class Pending(Notifier):
             ledger.met.retract(ledger, self.number)
 
     def _note_look(self) -> None:
-        ledger, self.was_polled = self._channel.ledger, True
+        ledger = self._channel.ledger
         ledger.met.note(self._way_of_looking, ledger, self.number)
 
     @property

@@ -6,8 +6,7 @@ from dataclasses import dataclass, field
 from typing import Any, NoReturn
 
 from timeweave.client.transfer import Unreceived
-from timeweave.client.withheld import TAKEN_BACK
-from timeweave.errors import InputError, OutcomeUnknown
+from timeweave.errors import InputError, UnwrittenResult
 
 
 class Removed(InputError):
@@ -18,38 +17,45 @@ class Removed(InputError):
         )
 
 
-class IncompleteStep(int):
-    """A committed step, up to which a result is not in its buffer. It can be logged."""
-
-    def __eq__(self, other: object = None) -> NoReturn:
-        raise OutcomeUnknown(f"it is not known whether the step counts: {TAKEN_BACK}")
-
-    __ne__ = __lt__ = __le__ = __gt__ = __ge__ = __bool__ = __eq__
-    __hash__ = int.__hash__
-
-    def __add__(self, other: int) -> IncompleteStep:
-        return IncompleteStep(int(self) + other)
-
-    def __sub__(self, other: int) -> IncompleteStep:
-        return IncompleteStep(int(self) - other)
-
-    def __rsub__(self, other: int) -> IncompleteStep:
-        return IncompleteStep(other - int(self))
-
-    __radd__ = __add__
-
-
 @dataclass(frozen=True)
 class Reformed:
-    """What `reform()` settled. All agree on the members, the generation and the step."""
+    """What `reform()` settled. All agree on the members, the generation and the step.
+
+    A failed call's result comes from its error. `counted`, `committed_step` and `result` raise
+    UnwrittenResult where they would tell that a call counts whose result is not in its buffer.
+    """
 
     members: tuple[int, ...]  # the id of each rank
     generation: int
-    committed_step: int  # the last step that counts; compare it with a receipt's `step`
-    counted: bool  # whether the call that failed here counts after all
-    result: Any = field(default=None, compare=False)  # of a dispatch or combine that is `counted`
+    step: int  # the last that counts; compare it with a receipt's `step`
     unreceived: tuple[Unreceived, ...] = ()  # messages that count
     unreceived_in_subgroups: tuple[Unreceived, ...] = ()  # closed ones
+    _counted: bool = field(default=True, repr=False)
+    _result: Any = field(default=None, compare=False, repr=False)
+    # The result that each of those would hide, if it hides one.
+    _hidden: dict[str, Any] = field(default_factory=dict, compare=False, repr=False)
+
+    @property
+    def counted(self) -> bool:
+        """Whether the first call that raised here counts after all."""
+        self._check("counted")
+        return self._counted
+
+    @property
+    def committed_step(self) -> int:
+        """`step`, for a program that takes every result up to it from its buffers."""
+        self._check("committed_step")
+        return self.step
+
+    @property
+    def result(self) -> Any:
+        """What a dispatch or combine that raised, but counts, would have returned."""
+        self._check("result")
+        return self._result
+
+    def _check(self, name: str) -> None:
+        if name in self._hidden:
+            raise UnwrittenResult(f"outcome.{name}", self._hidden[name])
 
     @property
     def newcomers(self) -> NoReturn:

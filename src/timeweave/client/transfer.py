@@ -57,7 +57,6 @@ class Transfer(Notifier):
         super().__init__()
         self.array, self.tag, self.incoming = array, tag, incoming
         self.peer = peer  # in a receive from any rank, None until the message has come
-        self.counted = False  # it has returned, or a reform has found that it counts
         # The rest are for the group's own use.
         self.outs, self.datas = ([array], []) if incoming else ([], [array])
         self.spared: list[np.ndarray] = []  # the inputs of calls that were using its array
@@ -69,6 +68,11 @@ class Transfer(Notifier):
         self._polled_s: float | None = None
         self.started_s, self.number = time.monotonic(), next(pairs.numbers)
         self._pairs, self._bell = pairs, Bell()
+
+    @property
+    def counted(self) -> bool:
+        """Whether it has returned, or a reform has found that it counts."""
+        return isinstance(self.outcome, Receipt) or bool(self.doubt and self.doubt.counts)
 
     @property
     def pending(self) -> Transfer:
@@ -176,7 +180,7 @@ class Transfer(Notifier):
             if not self._is_unmarked:
                 self._pairs.hazards.mark(self.outs, self.spared)
         self.spared, self.behind, self.arrival = [], {}, None
-        self.counted, self.outcome = isinstance(outcome, Receipt), outcome
+        self.outcome = outcome
         self._bell.ring()
         self.run_callbacks(on_own_thread=True)
 

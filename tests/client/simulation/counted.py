@@ -103,8 +103,8 @@ def run_case(order: tuple[Event, ...], end: str) -> None:
         for name in GROUPS[1:] * (end != "open"):
             groups[name].close() if end == "closed" else groups[name].reform()
         outcome = own.reform()
-        errors = [its["sum"].outcome for its in calls.values()]
-        require(not own.rank or all(each.counted for each in errors), "an error has no verdict")
+        for error in (its["sum"].error for its in calls.values() if own.rank):
+            require(error.counted and error.result[0] == 2, "an error has no verdict")
         with contextlib.suppress(OutcomeUnknown):
             return bool(outcome.counted)
 

@@ -187,9 +187,11 @@ class Shrinking(Model):
             try:
                 total = self.gradient()
                 group.all_reduce(total, total)
-            except timeweave.CollectiveError:
-                if not group.reform().counted or total is None:
+            except timeweave.CollectiveError as error:
+                group.reform()
+                if total is None or error.result is None:
                     continue
+                total[:] = error.result
             self.apply(None, total)
 
 

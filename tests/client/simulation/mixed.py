@@ -1,7 +1,9 @@
 """Random programs, against a model that makes their calls one at a time.
 
-A round mixes calls and messages on a few buffers, in a group and a subgroup. Most rounds have a
-mishap, and end in a reform. `python -m tests.client.simulation.mixed N [FIRST]` runs many.
+A round mixes calls and messages on a few buffers, in a group and a subgroup. A rank waits for a
+call before it gives that call's buffer to the other group, unless its mishap is an `overlap`. Most
+rounds have a mishap, and end in a reform.
+`python -m tests.client.simulation.mixed N [FIRST]` runs many.
 """
 
 from __future__ import annotations
@@ -16,11 +18,11 @@ import numpy as np
 from tests.client.simulation import story
 from tests.client.simulation.programs import Stage, staged
 from tests.simulation.job import require
-from timeweave import CollectiveError, OutcomeUnknown
+from timeweave import CollectiveError, OutcomeUnknown, UnwrittenResult
 from timeweave.agent import clients
 
 RANKS, BUFFERS, ROUNDS = 3, 3, 5
-MISHAPS = None, None, "exception", "abort", "timeout", "doubt", "doubt", "crash"
+MISHAPS = None, None, "exception", "abort", "timeout", "doubt", "doubt", "crash", "overlap"
 MARK = -1
 
 
@@ -41,6 +43,16 @@ class Call(NamedTuple):
             return rank == self.target
         return self.kind == "sum" or rank != self.source
 
+    def is_in_place(self, rank: int) -> bool:
+        return self.kind != "message" and self.data == self.out and self.writes(rank)
+
+    def shares_a_buffer(self, other: Call, rank: int) -> bool:
+        def overwrites(one: Call, two: Call) -> bool:
+            used = {two.data} if two.reads(rank) else set()
+            return one.writes(rank) and one.out in used | ({two.out} if two.writes(rank) else set())
+
+        return overwrites(self, other) or overwrites(other, self)
+
 
 class Round:
     def __init__(self, random: Random) -> None:
@@ -51,8 +63,9 @@ class Round:
         self.verdicts: dict[int, set[bool]] = {}
         self.decisions = 0
 
-        state, self.results = self.first.copy(), []
+        state, self.results, self.before = self.first.copy(), [], []
         for call in self.calls:
+            self.before.append(state.copy())
             self.results.append(sum(state[r, call.data] for r in range(RANKS) if call.reads(r)))
             state[list(filter(call.writes, range(RANKS))), call.out] = self.results[-1]
 
@@ -90,6 +103,14 @@ def _make(group, call: Call, tag: int, buffers: np.ndarray):
     return (group.recv if call.blocks else group.irecv)(out, call.source, tag)
 
 
+def _refuses(holder, name: str) -> bool:
+    try:
+        getattr(holder, name)
+    except UnwrittenResult:
+        return True
+    return False
+
+
 class Player:
     """One rank in one round."""
 
@@ -108,15 +129,44 @@ class Player:
         except (CollectiveError, TimeoutError) as error:
             require(its.mishap, f"a round with no mishap failed: {error}")
             outcome = group.reform()
-            with contextlib.suppress(OutcomeUnknown):
-                told = bool(outcome.counted)
-                require(told == self._counts(self.meant), f"call {self.meant} was told {told}")
-            if len(its.calls) == 1:
-                require(isinstance(outcome.counted, bool), "the manual's loop has no answer")
+            self._check_counted(outcome)
         if its.mishap and not outcome:
             self.stage.sleep(5)
             outcome = group.reform()
+        self._take_results(outcome)
         self._judge(outcome.unreceived + outcome.unreceived_in_subgroups if outcome else ())
+
+    def _unwritten(self) -> list[int]:
+        """The in-place calls that have raised, and count."""
+        calls, rank = self.round.calls, self.group.rank
+        raised = (index for index in self.made if self._error(index) and self._counts(index))
+        return [index for index in raised if calls[index].is_in_place(rank)]
+
+    def _check_counted(self, outcome) -> None:
+        """A program that asks only this takes every result from its buffer."""
+        try:
+            told = bool(outcome.counted)
+        except OutcomeUnknown:
+            require(len(self.round.calls) > 1, "the manual's loop has no answer")
+        except UnwrittenResult:
+            require(self._counts(self.meant) and self._unwritten(), "`counted` raised needlessly")
+        else:
+            require(told == self._counts(self.meant), f"call {self.meant} was told {told}")
+            require(self.meant not in self._unwritten(), "`counted` hid an unwritten result")
+
+    def _take_results(self, outcome) -> None:
+        its, rank, unwritten = self.round, self.group.rank, self._unwritten()
+        for index in filter(self._error, self.made):
+            call, error = its.calls[index], self._error(index)
+            if self._counts(index) and call.writes(rank):
+                require(error.result[0] == its.results[index], f"call {index}'s result is wrong")
+            if index in unwritten:
+                held = self.buffers[call.out]
+                require(held[0] == its.before[index][rank, call.out], f"call {index} was written")
+                require(_refuses(error, "counted"), "`error.counted` hid an unwritten result")
+                held[:] = error.result
+        hides = any(not its.calls[index].in_subgroup for index in unwritten)
+        require(not hides or _refuses(outcome, "committed_step"), "a step hid an unwritten result")
 
     def _make_calls(self, part) -> None:
         its, rank = self.round, self.group.rank
@@ -125,6 +175,9 @@ class Player:
             if index == its.at:
                 self._meet_mishap()
             if call.reads(rank) or call.writes(rank):
+                if self.mishap != "overlap":
+                    self._wait_for_the_other_group(call)
+                self.meant = index
                 try:
                     group = part if call.in_subgroup else self.group
                     self.made[index] = made = _make(group, call, index, self.buffers)
@@ -140,6 +193,14 @@ class Player:
             if hasattr(made, "wait"):
                 made.wait()
 
+    def _wait_for_the_other_group(self, call: Call) -> None:
+        for index, made in self.made.items():
+            earlier = self.round.calls[index]
+            is_other = earlier.in_subgroup != call.in_subgroup and hasattr(made, "wait")
+            if is_other and earlier.shares_a_buffer(call, self.group.rank):
+                self.meant = index
+                made.wait()
+
     def _meet_mishap(self) -> None:
         cluster, host = self.stage.cluster, f"h{self.group.rank}"
         if self.mishap == "abort":
@@ -152,9 +213,19 @@ class Player:
         if self.round.mishap == "timeout" and not self.mishap:
             self.stage.sleep(self.stage.kernel.random.choice([0.99, 2]))
 
+    def _error(self, index: int | None) -> CollectiveError | None:
+        """Without the look at it that `error` notes for the next reform."""
+        made = self.made.get(index)
+        if isinstance(getattr(made, "outcome", None), CollectiveError):
+            return made._error()
+        return made if isinstance(made, CollectiveError) else None
+
     def _counts(self, index: int | None) -> bool:
-        end = getattr(made := self.made.get(index), "outcome", made)
-        return bool(getattr(end, "counted", False) if isinstance(end, Exception) else end)
+        if not (error := self._error(index)):
+            return bool(getattr(made := self.made.get(index), "outcome", made))
+        with contextlib.suppress(OutcomeUnknown):
+            return error.result is not None
+        return False
 
     def _judge(self, unreceived) -> None:
         its, rank = self.round, self.group.rank

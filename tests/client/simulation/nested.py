@@ -55,9 +55,11 @@ class Doubt:
             self._sleep_until(at_s)
             with contextlib.suppress(CollectiveError):
                 groups[depth]._reform(**self.options)
-            if (counted := getattr(error, "counted", None)) is not None:
-                self.verdicts.append((me, depth, counted))
-                require(buffer[0] == len(self.turns) or not counted, "its result is missing")
+            with contextlib.suppress(OutcomeUnknown):  # until a reform has settled it
+                if isinstance(error, OutcomeUnknown):
+                    self.verdicts.append((me, depth, counts := error.result is not None))
+                    require(not counts or error.result[0] == len(self.turns), "a wrong result")
+            require(not error or buffer[0] == 1, "its input was overwritten")
 
     def run(self, disturb=lambda: None) -> list[tuple[int, int, bool]]:
         stage, real = self.stage, clients.Connection.decided

@@ -1,8 +1,7 @@
-"""Calls and messages on one buffer, and what a reform may write there."""
+"""Calls and messages on one buffer, and where a failed call's result is after a reform."""
 
 import contextlib
 import gc
-import operator
 import weakref
 
 import numpy as np
@@ -11,9 +10,7 @@ import pytest
 from tests.client.simulation import mixed
 from tests.client.simulation.programs import Program, staged
 from tests.client.simulation.test_counted import error_of, run, verdict
-from tests.open_bugs import still_open
-from tests.simulation.job import require
-from timeweave import CollectiveError, OutcomeUnknown
+from timeweave import CollectiveError, InputError, OutcomeUnknown, UnwrittenResult
 from timeweave.agent import clients
 
 
@@ -142,22 +139,48 @@ def test_each_of_many_receives_on_one_buffer_waits_only_for_the_one_before(lengt
         assert stage.results(stage.launch(work, range(2)))[0] == (count - 1, count)
 
 
-def test_failed_receives_in_a_row_mark_no_buffer_that_another_groups_receive_has():
-    def work(group):
-        inbox, part = np.zeros(1), group.subgroup(range(2))
-        receives = [each.irecv(inbox, 1 - group.rank) for each in (group, part, part)]
-        stage.sleep(1)
-        part.abort()
-        error_of(receives[2].wait)
-        return inbox[0]
+USES = {
+    "sum": lambda group, buffer: group.start.all_reduce(buffer, np.ones(1)),
+    "receive": lambda group, buffer: group.irecv(buffer, 1),
+    "sum of it": lambda group, buffer: group.start.all_reduce(np.zeros(1), buffer),
+    "send": lambda group, buffer: group.isend(buffer, 1),
+}
+READERS = "sum of it", "send"
 
+
+@pytest.mark.parametrize("second", USES)
+@pytest.mark.parametrize("first", USES)
+def test_a_buffer_that_another_groups_call_owns_is_refused_and_left_alone(first, second):
+    def work(group):
+        buffer, part = np.full(1, 5.0), group.subgroup(range(2))
+        if group.rank:
+            stage.sleep(3)
+            if first in ("send", "receive"):
+                group.recv(buffer, 0) if first == "send" else group.send(np.full(1, 2.0), 0)
+            else:
+                group.all_reduce(buffer, np.ones(1))
+            return buffer[0], part.failure
+        owner = USES[first](group, buffer)
+        if is_shared:
+            error = error_of(USES[second], part, buffer)
+            assert isinstance(error, InputError) and "wait() for that call" in str(error)
+        else:
+            USES[second](part, buffer)
+        held = buffer[0]
+        owner.wait()
+        return held, buffer[0]
+
+    is_shared = not (first in READERS and second in READERS)
     with staged(2) as stage:
-        assert stage.results(stage.launch(work, range(2))) == [0, 0]
+        own, (got, heard) = stage.results(stage.launch(work, range(2)))
+    assert own == (5, 5 if first in READERS else 2)
+    assert got == {"sum": 2, "sum of it": 6}.get(first, 5)
+    assert ("another group's call" in str(heard)) == is_shared
 
 
 @pytest.mark.parametrize("reformed", ["parent", "own"])
 @pytest.mark.parametrize("before", ["nothing", "a change", "another call"])
-def test_a_reform_writes_a_result_in_doubt_unless_its_buffer_is_used(reformed, before, monkeypatch):
+def test_an_in_place_result_comes_only_from_the_error(reformed, before, monkeypatch):
     def work(group, part, _):
         heads, alone = np.ones(1), group.subgroup([group.rank])
         try:
@@ -167,39 +190,24 @@ def test_a_reform_writes_a_result_in_doubt_unless_its_buffer_is_used(reformed, b
             heads += 6 * (before == "a change")
             if before == "another call":
                 alone.send(heads, 0)
+            assert "no reform() has settled it" in str(error_of(getattr, error, "result"))
             outcome = group.reform()
-            return heads[0], verdict(outcome), verdict(error)
+            return error.result[0], verdict(outcome), verdict(error), heads[0]
         return group.reform()
 
-    left = {"a change": 7, "another call": 1}.get(before)
-    assert run(work, monkeypatch) == ((left, "unknown", "unknown") if left else (2, True, True))
+    left = 7 if before == "a change" else 1
+    assert run(work, monkeypatch) == (2, "unwritten", "unwritten", left)
 
 
+@pytest.mark.parametrize("while_handling", [False, True])
 @pytest.mark.parametrize("reformed", ["parent", "own"])
-def test_reading_an_outcome_writes_nothing(reformed, monkeypatch):
-    def work(group, part, _):
-        heads, its = np.ones(1), part if reformed == "parent" else group
-        (pending := its.start.all_reduce(heads, heads)).join()
-        outcome = group.reform()
-        heads[:] = 1
-        return outcome.committed_step, verdict(outcome), verdict(pending.error or outcome), heads[0]
-
-    told = "unknown" if reformed == "parent" else True
-    assert run(work, monkeypatch)[1:] == (told, told, 1)
-
-
-@pytest.mark.parametrize(
-    "while_handling",
-    [
-        False,
-        pytest.param(True, marks=still_open("the write cannot be seen", "^the buffer holds 2")),
-    ],
-)
-def test_a_reform_spares_a_buffer_that_was_filled_with_the_same_bytes(while_handling, monkeypatch):
+def test_a_reform_spares_a_buffer_that_was_filled_with_the_same_bytes(
+    reformed, while_handling, monkeypatch
+):
     def work(group, part, _):
         def go_on():
             heads[:] = 1
-            group.reform()
+            (group if reformed == "parent" else part).reform()
             return heads[0]
 
         try:
@@ -209,63 +217,101 @@ def test_a_reform_spares_a_buffer_that_was_filled_with_the_same_bytes(while_hand
                 return go_on()
         return go_on()
 
-    held = run(work, monkeypatch)
-    require(held == 1, f"the buffer holds {held}")
+    assert run(work, monkeypatch) == 1
 
 
-def test_a_subgroups_own_reform_writes_what_its_parents_did_not(monkeypatch):
+def test_no_later_reform_lets_a_program_take_its_input_for_the_result(monkeypatch):
     def work(group, part, _):
         with contextlib.suppress(OutcomeUnknown):
             part.all_reduce(heads := np.ones(1), heads)
-        return [(verdict(each.reform()), heads[0]) for each in (group, part)]
+        told = [verdict(each.reform()) for each in (group, part)]
+        outcome = part.reform()
+        if group.rank:
+            with pytest.raises(UnwrittenResult, match=r"committed_step .* `buffer\[...\] = error"):
+                outcome.committed_step  # noqa: B018
+        return told, outcome.step, "step=0" in repr(outcome), heads[0]
 
-    assert run(work, monkeypatch) == [("unknown", 1), (True, 2)]
+    assert run(work, monkeypatch) == (["unwritten"] * 2, 0, True, 1)
 
 
-def test_a_step_is_not_said_to_be_committed_while_its_result_is_missing(monkeypatch):
+def test_the_step_is_told_again_once_a_later_call_has_counted(monkeypatch):
     def work(group, *_):
         with contextlib.suppress(OutcomeUnknown):
             group.all_reduce(heads := np.ones(1), heads)
-        heads[0] = 7
-        return group.reform().committed_step
+        group.reform()
+        monkeypatch.undo()
+        return group.barrier().step, group.reform().committed_step
 
-    step = run(work, monkeypatch)
-    assert f"{step}" == "0"
-    for compare in operator.lt, operator.le, operator.eq, operator.ne, operator.ge, operator.gt:
-        for number in step, step + 1, 1 + step, step - 1, 1 - step:
-            assert isinstance(error_of(compare, -1, number), OutcomeUnknown)
-    assert isinstance(error_of(bool, step - 1), OutcomeUnknown)
+    assert run(work, monkeypatch) == (1, 1)
 
 
-@pytest.mark.parametrize("changes", [False, True])
-def test_a_change_is_noticed_in_records_with_padding(changes, monkeypatch):
+def test_a_result_in_records_with_padding_is_whole(monkeypatch):
     def work(group, part, _):
         records = np.zeros(3, np.dtype([("epoch", "i4"), ("rate", "f8", 2)], align=True))
         records["epoch"] = 1 - group.rank
         try:
             part.broadcast(records)
-        except CollectiveError:
-            records["epoch"][2] += 5 * changes
-            return verdict(group.reform()), records["epoch"][2]
+        except CollectiveError as error:
+            group.reform()
+            return error.result["epoch"].tolist(), records["epoch"].tolist()
         return group.reform()
 
-    assert run(work, monkeypatch) == (("unknown", 5) if changes else (True, 1))
+    assert run(work, monkeypatch) == ([1] * 3, [0] * 3)
 
 
-def test_one_ranks_buffer_in_place_withholds_no_other_ranks_result(monkeypatch):
+def gather_in_place(group, grid):
+    group.all_gather(grid[:, 0], grid[group.rank, :1])
+
+
+RESULTS = {  # a call on rank 1's [[10, 11], [12, 13]], and its result there
+    "barrier": (lambda group, _: group.barrier(), []),
+    "separate": (lambda group, grid: group.all_reduce(grid[0], grid[1]), [14, 16]),
+    "in place": (lambda group, grid: group.all_to_all(grid, grid), [[2, 3], [12, 13]]),
+    "strided": (gather_in_place, [0, 12]),
+    "root": (lambda group, grid: group.broadcast(grid[0], 1), [10, 11]),
+    "send": (lambda it, grid: it.send(grid[0], 0) if it.rank else it.recv(grid[0]), [10, 11]),
+    "receive": (lambda it, grid: it.recv(grid[0]) if it.rank else it.send(grid[0], 1), [0, 1]),
+}
+
+
+@pytest.mark.parametrize("name", RESULTS)
+def test_each_kind_of_call_that_counts_has_a_result(name, monkeypatch):
+    def work(group, *_):
+        grid = np.arange(4).reshape(2, 2) + 10 * group.rank
+        try:
+            call(group, grid)
+        except CollectiveError as error:
+            before = grid.tolist()
+            outcome = group.reform()
+            assert grid.tolist() == before
+            return error.result.tolist(), verdict(outcome)
+        return group.reform()
+
+    call, result = RESULTS[name]
+    told = "unwritten" if name in ("in place", "strided") else True
+    assert run(work, monkeypatch) == (result, told)
+
+
+def test_one_ranks_buffer_in_place_keeps_back_no_other_ranks_result(monkeypatch):
     def work(group):
         datas = [np.ones(1) for _ in group.ranks]
         outs = [datas[0], np.zeros(1)]
-        assert isinstance(error_of(group.all_reduce, outs, datas), OutcomeUnknown)
-        return [each[0] for each in outs]
+        error = error_of(group.all_reduce, outs, datas)
+        assert isinstance(error, OutcomeUnknown)
+        held = [each[0] for each in outs]
+        assert verdict(group.reform()) == "unwritten" and error.result[1] is outs[1]
+        return held, [each[0] for each in error.result], outs[0][0]
 
-    def hear_nothing(client, _):
-        client._member._end("a link is dead", ())
+    def hear_nothing(client, step, real=clients.Connection.decided):
+        if client._node.site.host == "h0":
+            real(client, step)
+        stage.cluster.world.after(0.5, client._member._end, "a link is dead", ())
+        return False
 
     monkeypatch.setattr(clients.Connection, "decided", hear_nothing)
     with staged(2) as stage:
         programs = [Program(stage.cluster, work, (2 * i, 2 * i + 1), 4, i, 60) for i in range(2)]
-        assert stage.results(programs) == [[1, 4]] * 2
+        assert stage.results(programs) == [([1, 4], [4, 4], 1)] * 2
 
 
 def test_a_closed_subgroups_failed_call_keeps_no_array_that_the_program_has_dropped():
@@ -330,7 +376,7 @@ def test_repeating_the_calls_that_failed_leaves_the_last_ones_result():
         first, second = group.subgroup(range(3)), group.subgroup([0, 1])
         out, failed = np.zeros(1), []
         if second:
-            pending = first.start.all_reduce(out, np.ones(1))
+            (pending := first.start.all_reduce(out, np.ones(1))).join()
             try:
                 second.all_reduce(out, np.full(1, 10.0))
             except CollectiveError:

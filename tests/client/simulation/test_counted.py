@@ -8,7 +8,7 @@ import pytest
 
 from tests.client.simulation import counted
 from tests.client.simulation.programs import staged
-from timeweave import CollectiveError, OutcomeUnknown
+from timeweave import CollectiveError, OutcomeUnknown, UnwrittenResult
 from timeweave.agent import clients
 from timeweave.client import errors_met
 
@@ -35,9 +35,12 @@ def run(work, monkeypatch):
 
 
 def verdict(outcome):
-    with contextlib.suppress(OutcomeUnknown):
+    try:
         return bool(outcome.counted)
-    return "unknown"
+    except OutcomeUnknown:
+        return "unknown"
+    except UnwrittenResult:
+        return "unwritten"
 
 
 def error_of(call, *arguments):
@@ -105,7 +108,8 @@ def test_a_closed_subgroups_call_is_settled_though_the_parents_has_raised(
             group.abort()
             error_of(group.barrier)
             part.close()
-            return verdict(group.reform()), group.rank and verdict(first.error), total[0]
+            told = verdict(group.reform())
+            return group.rank and (told, verdict(first.error), total[0])
 
         first = part.start.all_reduce(total := np.ones(1), total if in_place else np.ones(1))
         sleep(2)
@@ -120,9 +124,8 @@ def test_a_closed_subgroups_call_is_settled_though_the_parents_has_raised(
         return recover()
 
     told = False if met in ("polled", "unseen") else "unknown"  # two have raised, and one counts
-    is_left = in_place and met not in ("handled", "unseen")
-    value = 7 if met == "reused" else 1 if is_left else 2
-    assert run(work, monkeypatch) == (told, "unknown" if is_left else True, value)
+    value = 7 if met == "reused" else 1 if in_place else 2
+    assert run(work, monkeypatch) == (told, "unwritten" if in_place else True, value)
 
 
 def test_a_message_is_kept_though_a_parent_makes_a_call_before_it_reforms():
@@ -230,7 +233,7 @@ def test_a_parents_reform_writes_no_result_over_a_buffer_that_has_changed(reform
         told = [verdict(group.reform()), weights[0]]
         return [*told, verdict(part.reform()), weights[0]] if reforms_too else told
 
-    assert run(work, monkeypatch) == ["unknown", 1001] * (1 + reforms_too)
+    assert run(work, monkeypatch) == ["unwritten", 1001] * (1 + reforms_too)
 
 
 @pytest.mark.parametrize("met", ["settled", "tolerated", "in a callback"])

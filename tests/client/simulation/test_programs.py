@@ -73,9 +73,13 @@ def a_subgroups_step_is_in_doubt_and_its_parent_reforms():
                 done += 1
             except CollectiveError as error:
                 doubts.append(isinstance(error, OutcomeUnknown))
-                counted = group.reform().counted
-                require(isinstance(counted, bool), "it was not told whether its call counts")
-                require(buffer[0] == (3 if counted else 1), "its buffer has another verdict")
+                group.reform()
+                try:
+                    counted = error.result is not None
+                except OutcomeUnknown:
+                    require(False, "it was not told whether its call counts")
+                require(buffer[0] == 1, "its input was overwritten")
+                require(not counted or error.result[0] == 3, "its result is wrong")
                 return done + counted
 
     doubts = []

@@ -76,7 +76,7 @@ class Outcome:
 
     def add_to(self, error: BaseException | None) -> None:
         if isinstance(error, OutcomeUnknown):
-            error.result = self.made[-1] if self.made else None
+            error.hold(error._doubt, self.made[-1] if self.made else None, is_early=True)
 
 
 class Next(NamedTuple):

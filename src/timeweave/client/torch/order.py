@@ -1,10 +1,13 @@
 """Starts calls in the order in which they were made, without blocking the caller.
 
-1. A call that shares a written byte with an earlier one starts only once that has succeeded. This
-   holds across all of a process's groups, for collectives and messages alike.
+1. A call that shares a written byte with an earlier one of its group starts only once that has
+   succeeded. This holds for collectives and messages alike.
 2. It fails if that one does, unless that one was *excused* beforehand: the thread that made it had
    been told that its group is broken, so what the program then does with the tensors is meant.
-3. A failed call marks its outputs, but no byte that a call which can still succeed uses.
+3. One group owns a tensor at a time. A call that shares a written byte with another group's call is
+   refused while that is open, and fails by rule 2 if that has failed.
+4. A failed call marks its outputs, but no byte that a call which can still succeed uses. By rule 3,
+   such a call of another group keeps only a refused call from marking.
 
 Most calls start at once. One that must wait, or that takes several stages, joins a backlog that a
 thread works through, and so do all that follow it in its *lane*: its group's collectives, or its
@@ -23,6 +26,7 @@ from functools import partial
 from torch import Tensor
 
 from timeweave.client.arguments import overlap, poison
+from timeweave.client.hazards import OWNED
 from timeweave.client.torch import entering, registry
 from timeweave.client.torch.collectives import Part
 from timeweave.client.torch.operands import Footprint, Operands
@@ -33,6 +37,7 @@ from timeweave.errors import InputError
 
 MAX_OPEN_PARTS = 48  # with those of one more call, fewer than a group takes before it blocks
 MAX_FAILED_CALLS = 1024
+ENDING_S = 5.0  # for the rest of a broken group's calls to end, once the program has seen one fail
 
 Start = Callable[[], Sequence[Part]]
 Backlog = deque[tuple[Work, Start, Obstacles]]
@@ -43,7 +48,10 @@ os.register_at_fork(after_in_child=_unfinished.clear)  # they never end in the c
 
 
 def admit(work: Work) -> Obstacles:
-    """Note a new call. Returns those that it must follow. It takes no lock of the call's group."""
+    """Note a new call. Returns those that it must follow. It takes no lock of the call's group.
+
+    Raises InputError or CollectiveError by rule 3.
+    """
     registry.clear_finished()
     operands, obstacles = work.operands, []
     if not (_unfinished.numbers or operands.unawaited):
@@ -54,13 +62,25 @@ def admit(work: Work) -> Obstacles:
         if each.operands.clashes(operands) and not each.is_success():
             # Nothing excuses a failure from which the result has yet to be awaited.
             obstacles.append((each, each in makers or not each.excused))
+    for each, must_succeed in obstacles:
+        if each.runner is not work.runner:
+            _take_over(work, each, must_succeed, is_promised=each in makers)
     _unfinished.add(work)
-    for each, _ in obstacles:
-        if each.runner is not work.runner and not entering.may_enter(each.runner):
-            raise InputError(
-                "a signal's handler cannot use a tensor of the call that it interrupted"
-            )
-    return obstacles
+    return [(each, must) for each, must in obstacles if each.runner is work.runner]
+
+
+def _take_over(work: Work, other: Work, must_succeed: bool, is_promised: bool) -> None:
+    """Rule 3. A functional result `is_promised` to wait for its call at its first use."""
+    if not entering.may_enter(other.runner):
+        raise InputError("a signal's handler cannot use a tensor of the call that it interrupted")
+    if is_promised:
+        work.follow([(other, must_succeed)])
+    elif other.excused:
+        other.waits_within(ENDING_S)
+    if not other.has_ended:
+        raise InputError(OWNED)
+    if must_succeed:
+        work.follow([(other, True)])
 
 
 def open_calls() -> dict[int, Work]:
@@ -143,7 +163,7 @@ class Order:
                     _unfinished.discard(work)
 
     def mark_failed(self, work: Work, holds_result: bool) -> None:
-        """Rule 3. It also spares what failed calls were to read, so that they can be repeated."""
+        """Rule 4. It also spares what failed calls were to read, so that they can be repeated."""
         inputs, spared, busy, is_later = work.operands.read, list(self._failed_inputs), [], False
         for other in _unfinished:
             if other is work:
