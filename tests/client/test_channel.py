@@ -481,7 +481,8 @@ def test_a_subgroup_does_not_send_on_what_a_failed_call_left(agent, state, monke
         other.commit()
         later.wait()
     else:
-        with pytest.raises(CollectiveError, match=r"same buffer failed|still using its buffer"):
+        pending.join()
+        with pytest.raises(CollectiveError, match="earlier call on the same buffer failed"):
             subgroup.all_to_all(data, out)
         assert isinstance(other.receive(), ipc.Abort) and data.tolist() == [1] * 8
     other.socket.close()

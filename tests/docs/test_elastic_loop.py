@@ -80,7 +80,7 @@ def test_the_manuals_loops_run_as_printed(tmp_path):
         sums, arrays = [], {"total": np.zeros(1), "gradient": np.ones(1)}
         names = {"timeweave": timeweave, "group": group, "apply": apply, "step": 0, "steps": 4}
         names |= arrays
-        exec(printed("docs/client.md", "shrinking.py"), names)
+        exec(printed("docs/failures.md", "shrinking.py"), names)
         return sums
 
     with api.up(star(1, 1, 1), tmp_path / "state", shaped=False, workers=1) as bed:

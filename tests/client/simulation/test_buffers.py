@@ -7,9 +7,11 @@ import weakref
 import numpy as np
 import pytest
 
+import timeweave
 from tests.client.simulation import mixed
 from tests.client.simulation.programs import Program, staged
 from tests.client.simulation.test_counted import error_of, run, verdict
+from tests.docs.pages import printed
 from timeweave import CollectiveError, InputError, OutcomeUnknown, UnwrittenResult
 from timeweave.agent import clients
 
@@ -218,6 +220,37 @@ def test_a_reform_spares_a_buffer_that_was_filled_with_the_same_bytes(
         return go_on()
 
     assert run(work, monkeypatch) == 1
+
+
+LOOP_THAT_ASKS_COUNTED = """
+while step < steps:
+    try:
+        group.all_reduce(total, gradient)
+    except timeweave.CollectiveError:
+        outcome = group.reform()
+        if not outcome.counted:
+            continue
+    apply(total)
+    step += 1
+"""
+
+
+@pytest.mark.parametrize("in_place", [False, True])
+@pytest.mark.parametrize("asks", ["error", "counted"])
+def test_a_loop_applies_the_result_in_doubt_or_is_stopped(asks, in_place, monkeypatch):
+    def work(group, *_):
+        total, applied = np.ones(1), []
+        names = {"timeweave": timeweave, "group": group, "step": 0, "steps": 1, "total": total}
+        names |= {"gradient": total if in_place else np.ones(1), "apply": applied.extend}
+        loop = printed("docs/failures.md", "shrinking.py")
+        try:
+            exec(loop if asks == "error" else LOOP_THAT_ASKS_COUNTED, names)
+        except UnwrittenResult as error:
+            return applied, "error.result" in str(error)
+        return applied, None
+
+    stopped = in_place and asks == "counted"
+    assert run(work, monkeypatch) == (([], True) if stopped else ([2], None))
 
 
 def test_no_later_reform_lets_a_program_take_its_input_for_the_result(monkeypatch):
