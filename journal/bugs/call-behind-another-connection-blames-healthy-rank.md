@@ -7,3 +7,5 @@ Left by the model that fixed [the same within one connection](chained-call-blame
 **Not fixed.** No fix has been tried. Hosts' names, unlike ids, mean the same in both if they are on one cluster.
 
 **Test.** `test_so_it_does_if_the_failed_call_is_of_another_connection` is expected to fail.
+
+**Closed in 0.7.** The error's kind, hosts and links are passed on, and only its ids are left out. That test passes.

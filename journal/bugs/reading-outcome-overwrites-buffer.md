@@ -19,3 +19,5 @@ Five others failed. A program that reads or updates its buffer before the reform
 So the buffer must hold the input, and writing the input again leaves no trace in it.
 
 **Tests.** `test_reading_an_outcome_writes_nothing`, the one before it and the three after it, in `tests/client/simulation/test_buffers.py`.
+
+**Closed in 0.7.** [A reform writes into no buffer](../buffer-owners.md), and the result comes from the call's error.

@@ -13,3 +13,5 @@ Testers, which were models, showed it twice. A head count's buffer was set to 1 
 **Also fixed.** In a process with several ranks, one rank's buffer in place kept the others' outputs stale on `OutcomeUnknown`. They are now written at once.
 
 **Tests.** `test_a_reform_spares_a_buffer_that_was_filled_with_the_same_bytes`, `test_a_change_is_noticed_in_records_with_padding` and the one after it, in `tests/client/simulation/test_buffers.py`.
+
+**Closed in 0.7.** [A reform writes into no buffer](../buffer-owners.md), and the result comes from the call's error.

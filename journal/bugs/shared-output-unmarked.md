@@ -20,3 +20,5 @@ after the swap, a write to the tensor no longer reached it. That is a new wrong 
 **A third try** marked at once whatever the other call only reads, as could be done if that call had a copy. The bug's test passed, and `test_a_readers_input_outlasts_the_failure_of_both_calls` failed.
 One lost host usually fails both groups, and the program then repeats the reader from an input that is all NaNs. So no copy helps: the same bytes are promised both to be marked and to be kept.
 They are kept, as in an in-place call. They are whole, and never a part of a result.
+
+**Closed in 0.7.** [One group owns a buffer at a time](../buffer-owners.md), so such a call is refused before it begins. `test_a_call_never_begins_on_what_another_groups_call_has_yet_to_read` replaces the tests of the tries.

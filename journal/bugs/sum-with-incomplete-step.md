@@ -7,3 +7,5 @@ The model that made comparisons raise listed it, and a tester, also a model, ask
 **Fix.** Comparing those raises too, and so does testing one for truth. `int()` and `range()` still take the number: Python asks no subclass of `int` there.
 
 **Test.** `test_a_step_is_not_said_to_be_committed_while_its_result_is_missing` in `tests/client/simulation/test_buffers.py`.
+
+**Since 0.7** that class is gone: [reading `committed_step` raises](../buffer-owners.md).
