@@ -5,7 +5,14 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from timeweave.control.storage.lineage import KEPT_ERAS, Copy, Position, in_force
+from timeweave.control.storage.lineage import (
+    KEPT_ERAS,
+    Copy,
+    Position,
+    eras_of,
+    in_force,
+    pending_restore,
+)
 from timeweave.control.storage.replicated import recovery
 from timeweave.control.storage.replicated.peers import GENERATION_SHIFT, Phase, Report
 from timeweave.errors import Unavailable
@@ -54,57 +61,66 @@ def test_a_clone_that_went_its_own_way_is_outvoted():
     assert choice(after(MONDAY, 99), later(MONDAY, 12), later(MONDAY, 11)) == 1
 
 
-def test_most_disks_from_before_a_restore_do_not_outrank_it():
-    restored = replace(RESTORED, founded_at=3.0)
-    for old in replace(FRIDAY, founded_at=2.0), later(MONDAY, 99):
+def pending(backup, checksum=b"backup"):
+    """As `timeweave restore` leaves it."""
+    position = Position(backup.position.continued("ours", True), backup.position.revision + 1)
+    return Copy(position, pending=checksum, overruled=backup.overruled)
+
+
+def founded(*disks):
+    """What they all hold once they have started."""
+    source = disks[choice(*disks)]
+    is_restore = pending_restore(dict(enumerate(disks)), "ours") is not None
+    position = Position(source.position.continued("ours", is_restore), source.position.revision + 5)
+    return Copy(position, overruled=eras_of(disks) if is_restore else source.overruled)
+
+
+@pytest.mark.parametrize("other", [FRIDAY, later(MONDAY, 99), EMPTY, replace(EMPTY, damaged=True)])
+def test_a_restored_backup_outranks_every_other_disk_then_and_later(other):
+    backup = pending(MONDAY)
+    assert choice(other, backup, other) == 1
+    restored = founded(other, backup, other)
+    if not other.damaged:
+        assert choice(other, other, restored) == choice(other, other, founded(restored)) == 2
+
+
+def test_it_does_so_only_once_so_its_disk_may_come_back_as_an_old_one():
+    restored = founded(backup := pending(MONDAY), FRIDAY, FRIDAY)
+    assert choice(backup, restored, later(restored, 99)) == 2
+    again = founded(restored, restored, pending(MONDAY))
+    assert choice(backup, backup, again) == 2
+
+
+def test_a_restore_that_a_power_cut_interrupts_goes_on():
+    restored = founded(backup := pending(MONDAY), FRIDAY, FRIDAY)
+    backup, old = (replace(it, promise=restored.position.lineage) for it in (backup, FRIDAY))
+    assert (choice(old, backup, old), choice(old, backup, restored)) == (1, 2)
+
+
+def test_two_controllers_may_be_given_the_same_backup_but_not_two():
+    assert choice(FRIDAY, pending(MONDAY), pending(MONDAY)) == 1
+    with pytest.raises(Unavailable, match=r"different backups .* \[1, 2\]"):
+        choice(FRIDAY, pending(MONDAY), pending(RESTORED, b"another"))
+
+
+def test_another_clusters_restore_overrules_nothing_here():
+    theirs = replace(after(FRIDAY, 99, "theirs"), pending=b"it", overruled=eras_of([FRIDAY]))
+    assert choice(theirs, later(FRIDAY, 31), FRIDAY) == 1
+
+
+def test_most_disks_outvote_one_of_an_earlier_restore():
+    first = founded(pending(MONDAY), FRIDAY, FRIDAY)
+    second = founded(pending(MONDAY), first, first)
+    assert (choice(first, second, second), choice(first, first, second)) == (1, 2)
+    assert choice(first, *[founded(pending(MONDAY), EMPTY, EMPTY)] * 2) == 1
+
+
+def test_most_disks_from_before_a_restore_that_it_never_met_do_not_outrank_it():
+    restored = founded(pending(MONDAY), EMPTY, EMPTY)
+    for new in restored, founded(restored):
         with pytest.raises(Unavailable, match=r"controllers \[0\] hold a history that began after"):
-            choice(restored, old, old)
-        assert choice(old, restored, restored) == 1
-
-
-def founded(copy, date, is_restore, is_original=True):
-    position = Position(copy.position.continued("ours", is_restore), copy.position.revision + 5)
-    return Copy(position, founded_at=date, is_original=is_original)
-
-
-def check_supersedes(new, old):
-    assert choice(old, new, new) == 1
-    with pytest.raises(Unavailable, match="began after"):
-        choice(new, old, old)
-
-
-@pytest.mark.parametrize("date", [1.0, 2.0, 3.0])
-def test_a_restore_supersedes_what_it_undid_whatever_the_clocks_said(date):
-    old, restored = founded(MONDAY, 2.0, False), founded(MONDAY, date, True)
-    check_supersedes(restored, old)
-    check_supersedes(founded(restored, date, False), old)
-
-
-@pytest.mark.parametrize("date", [1.0, 2.0, 3.0])
-def test_of_two_restores_the_one_whose_disks_were_last_used_is_the_later(date):
-    old = replace(founded(MONDAY, 2.0, True, is_original=False), is_replaced=True)
-    check_supersedes(founded(MONDAY, date, True), old)
-
-
-@pytest.mark.parametrize("is_restore", [False, True])
-def test_a_disk_that_was_moved_or_given_a_new_owner_is_not_outranked_for_that(is_restore):
-    new, old = founded(MONDAY, 3.0, is_restore, is_original=False), founded(MONDAY, 2.0, is_restore)
-    with pytest.raises(Unavailable, match="began after"):
-        choice(new, old, old)
-
-
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="nothing shows that the dates are right")
-def test_with_no_notes_most_disks_outvote_one_of_an_earlier_restore():
-    check_supersedes(founded(MONDAY, 3.0, True), founded(MONDAY, 2.0, True))
-
-
-@pytest.mark.parametrize("date", [1.0, 2.0, 3.0])
-def test_with_no_notes_neither_of_two_restores_outranks_the_other_whatever_the_clocks_said(date):
-    new, old = founded(MONDAY, date, True), founded(MONDAY, 2.0, True)
-    for disks in (new, old, old), (old, new, new):
-        with pytest.raises(Unavailable, match="keep the right one's --data"):
-            choice(*disks)
-    assert choice(EMPTY, new, new) == 1
+            choice(new, FRIDAY, FRIDAY)
+        assert choice(FRIDAY, new, new) == 1
 
 
 def test_of_equal_copies_with_no_checksum_the_odd_one_is_passed_over():
@@ -123,6 +139,22 @@ def test_of_equal_copies_with_no_checksum_the_odd_one_is_passed_over():
 def test_nothing_is_guessed(copies, words):
     with pytest.raises(Unavailable, match=words):
         choice(*copies)
+
+
+@pytest.mark.parametrize("count", [3, 5])
+@pytest.mark.parametrize("seed", range(10))
+def test_no_minority_of_disks_from_any_past_undoes_or_repeats_a_restore(seed, count):
+    rng, disks, past = random.Random(seed), [MONDAY] * count, [MONDAY]
+    for _ in range(100):
+        wanted = disks[0]
+        for index in rng.sample(range(count), count // 2):
+            disks[index] = rng.choice([EMPTY, *past])
+        if rng.random() < 0.2:
+            wanted = disks[rng.randrange(count)] = pending(rng.choice(past))
+            past.append(wanted)
+        assert disks[choice(*disks)].position == wanted.position
+        disks = [founded(*disks)] * count
+        past.append(disks[0])
 
 
 @pytest.mark.parametrize("count", [3, 5])

@@ -34,6 +34,7 @@ COMMANDS = {
     "rekey": ("credentials", "Give a cluster's folder a new secret and new certificates."),
     "controller": ("controller", "Run one controller."),
     "recover": ("recover", "Let the controllers go on without one that is lost for good."),
+    "restore": ("recover", "Make a backup the data of the controllers, whatever their disks hold."),
     "agent": ("agent", "Run one host's agent."),
     "topology": ("cluster", "Change the topology of a running service."),
     "survey": ("survey", "Measure an idle cluster's cables and rates, and write its topology."),

@@ -18,7 +18,7 @@ T = TypeVar("T")
 
 HUNG = "its disk does not answer"
 LOOK_S = 0.1
-FILES_FOLDER = "blobs"
+STORE_FILE, FILES_FOLDER = "store.sqlite", "blobs"
 STALL_S = 5.0
 SLOWEST_BYTES_PER_S = 2e6  # of a disk, or of the way to another controller's
 

@@ -3,13 +3,17 @@
 A revision alone says little: a restore uses numbers again, and every cluster counts from 1. So
 whoever starts writing from a copy first adds a random *era* to the store's own list of eras. Two
 copies are then on one line of history, or provably not.
+
+`timeweave restore` leaves a copy that is *pending*, in an era of its own. It outranks all others,
+once: the store that is founded from it lists every era that any disk had as *overruled*.
 """
 
 from __future__ import annotations
 
 import secrets
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from itertools import chain, takewhile, zip_longest
 
 import msgspec
 from msgspec.structs import replace
@@ -17,8 +21,10 @@ from msgspec.structs import replace
 from timeweave.errors import Unavailable
 
 LINEAGE_KEY = "lineage"
-FOUNDED_KEY = "founded"  # the latest era that several controllers began, and its date
+PENDING_KEY = "pending"  # the checksum of the backup that this copy is. Empty once it is in force
+OVERRULED_KEY = "overruled"
 KEPT_ERAS = 128  # a disk that has missed more is taken for a stranger's
+KEPT_OVERRULED = 8 * KEPT_ERAS
 _RESTORE = "r"  # in an era's token, which earlier releases pass on unchanged
 
 
@@ -75,16 +81,17 @@ class Copy(msgspec.Struct, frozen=True):
     damaged: bool = False  # its records failed their checks, so it counts as empty
     has_files: bool = False
     rows: frozenset[tuple[int, int]] = frozenset()  # if it has no lineage: revisions and hashes
-    revoked: dict[str, int] = {}  # as noted in its controller's folder, which outlives a restore
-    is_original: bool = False  # see `origin`
-    founded_at: float = 0.0  # the Unix time at which its era began, if it knows
-    now: float = 0.0  # on its controller's clock
-    is_replaced: bool = False  # see `origin`
+    pending: bytes = b""  # these two are its records under `PENDING_KEY` and `OVERRULED_KEY`
+    overruled: tuple[str, ...] = ()
 
     @property
     def view(self) -> Position:
         """The latest history that it knows of."""
         return Position(self.promise) if self.promise else self.position
+
+    def has_ended(self, token: str) -> bool:
+        """Whether its history has gone past that era."""
+        return token in self.overruled or any(e.token == token for e in self.position.lineage[:-1])
 
     @property
     def was_used(self) -> bool:
@@ -98,12 +105,57 @@ def _apart(position: Position) -> Position:
     return replace(position, lineage=(Era("earlier", 0, ""),))
 
 
+def _own(copies: Mapping[int, Copy], cluster: str) -> Mapping[int, Copy]:
+    """After `rekey` no disk has this secret yet. Once one has, the others have no say."""
+    named = {i: it.position.lineage[-1].cluster for i, it in copies.items() if it.position.lineage}
+    return {i: copies[i] for i, its in named.items() if its == cluster} or copies
+
+
+def pending_restore(copies: Mapping[int, Copy], cluster: str) -> int | None:
+    """The controller on which a backup waits to be put in force. Raises Unavailable if two do."""
+    own = _own(copies, cluster)
+    pending = {
+        index: copy.pending
+        for index, copy in own.items()
+        if copy.pending and not any(other.has_ended(copy.position.token) for other in own.values())
+    }
+    if len(set(pending.values())) > 1:
+        raise Unavailable(
+            f"different backups have been restored on controllers {sorted(pending)}: restore the "
+            "same one on each of them"
+        )
+    return min(pending, default=None)
+
+
+def eras_of(copies: Iterable[Copy]) -> tuple[str, ...]:
+    """The tokens that a restore overrules, with the latest of each disk last."""
+    lines = [
+        (*it.overruled, "", *(e.token for e in it.position.lineage + it.promise)) for it in copies
+    ]
+    latest_first = chain(*zip_longest(*map(reversed, lines), fillvalue=""))
+    return tuple(dict.fromkeys(latest_first))[:KEPT_OVERRULED][::-1]
+
+
+def _without_overruled(copies: Mapping[int, Copy], cluster: str) -> dict[int, Copy]:
+    overruled = {token for copy in _own(copies, cluster).values() for token in copy.overruled}
+    promises = {i: it.promise * (it.view.token not in overruled) for i, it in copies.items()}
+    return {
+        index: Copy(Position(), promises[index], damaged=copy.damaged, has_files=copy.has_files)
+        if copy.position.token in overruled
+        else copy
+        for index, copy in copies.items()
+    }
+
+
 def in_force(copies: Mapping[int, Copy], cluster: str) -> int:
     """The controller whose copy to go on from. Raises Unavailable rather than guess.
 
     Every controller promises itself to an era before that begins. So if only a minority of the
     disks is bad, whatever they hold, a majority is in line with the copy that has it all.
     """
+    if (restored := pending_restore(copies, cluster)) is not None:
+        return restored
+    copies = _without_overruled(copies, cluster)
     damaged = [index for index, copy in copies.items() if copy.damaged]
     if 2 * len(damaged) > len(copies):
         raise Unavailable(
@@ -119,7 +171,6 @@ def in_force(copies: Mapping[int, Copy], cluster: str) -> int:
             )
         return min(copies)
 
-    # After `rekey` no disk has this secret yet. Once one has, the others have no say.
     views = [copy.view for copy in copies.values()]
     if own := [view for view in views if view.lineage and view.lineage[-1].cluster == cluster]:
         views = own
@@ -145,55 +196,37 @@ def in_force(copies: Mapping[int, Copy], cluster: str) -> int:
     if len(set(best.values())) != 1:
         raise Unavailable(
             f"the disks of controllers {sorted(filled)} hold different histories, and none has "
-            "most disks behind it: keep the right one's --data, and empty the others"
+            "most disks behind it: choose the right one with `timeweave restore`"
         )
     # Earlier releases kept no checksums, so their equal copies can only vouch for each other.
     alike = Counter(filled[index].digest for index in best)
     chosen = max(best, key=lambda index: alike[filled[index].digest])
-    _check_not_superseded(filled[chosen], filled)
+    _check_not_superseded(filled[chosen].position, filled)
     return chosen
 
 
-def _check_not_superseded(chosen: Copy, copies: Mapping[int, Copy]) -> None:
-    """Most disks may be from before a restore. That bars their copy, but chooses no other."""
-    clusters = {era.cluster for era in chosen.position.lineage[-1:]}
-    backers = (copy for copy in copies.values() if copy.position.leads_to(chosen.position))
-    chosen = replace(chosen, is_original=any(copy.is_original for copy in backers))
+def _has_restore_since(lineage: Lineage, shared: set[Era]) -> bool:
+    return any(era.is_restore for era in takewhile(lambda it: it not in shared, reversed(lineage)))
+
+
+def _check_not_superseded(chosen: Position, copies: Mapping[int, Copy]) -> None:
+    """A restore overrules only the disks that it meets, and the rest may have been taken away.
+
+    So refuse if another history has had a restore since they parted, and the chosen one has not.
+    """
+    eras, clusters = set(chosen.lineage), {era.cluster for era in chosen.lineage[-1:]}
     later = [
         index
         for index, copy in copies.items()
-        if copy.founded_at
+        if (its := set(copy.position.lineage)) & eras
         and copy.position.lineage[-1].cluster in clusters
-        and not copy.position.in_line_with(chosen.position)
-        and not chosen.position.includes(copy.position.token, 0)
-        and _may_be_later(copy, chosen)
+        and not copy.position.in_line_with(chosen)
+        and _has_restore_since(copy.position.lineage, eras)
+        and not _has_restore_since(chosen.lineage, its)
     ]
     if later:
         raise Unavailable(
             f"the disks of controllers {later} hold a history that began after that of most "
-            "disks, or may have, as when disks from before a restore return: keep the right one's "
-            "--data, and empty the others"
+            "disks, as when disks from before a restore return: empty the wrong ones' --data, or "
+            "choose the right one with `timeweave restore`"
         )
-
-
-def _may_be_later(copy: Copy, other: Copy) -> bool:
-    """A history forks by a restore, so a branch that has had none since is the one that was undone.
-
-    If both or neither have, it is the one whose disks are noted as replaced. Failing that, either
-    of two restores may be the later. Other forks go by their dates.
-    """
-    its, others = set(copy.position.lineage), set(other.position.lineage)
-    restored = [any(era.is_restore for era in eras) for eras in (its - others, others - its)]
-    if its & others and restored[0] != restored[1]:
-        return restored[0]
-    if copy.is_replaced and other.is_original:
-        return False
-    return (
-        all(restored) or copy.is_original > other.is_original or copy.founded_at > other.founded_at
-    )
-
-
-def founding_date(founded: bytes | None, position: Position) -> float:
-    """An earlier release leaves the date of the era before."""
-    token, date = msgspec.msgpack.decode(founded, type=tuple[str, float]) if founded else ("", 0.0)
-    return date if token == position.token else 0.0

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -11,10 +11,9 @@ import msgspec
 
 from timeweave.control.lifetimes import run_until_closed
 from timeweave.control.storage.blobs import Blobs
-from timeweave.control.storage.disk import FILES_FOLDER, exclusive
+from timeweave.control.storage.disk import FILES_FOLDER, STORE_FILE, exclusive
 from timeweave.control.storage.files import LocalDisk
-from timeweave.control.storage.lineage import LINEAGE_KEY
-from timeweave.control.storage.origin import Origin
+from timeweave.control.storage.lineage import LINEAGE_KEY, PENDING_KEY, Position
 from timeweave.control.storage.replicated.store import open_replica
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.control.storage.store import FORMAT_KEY, Store, new_epoch, why_unreadable
@@ -41,18 +40,14 @@ async def open_storage(
     count = len(state.controllers)
     async with AsyncExitStack() as stack:
         stack.enter_context(exclusive(data))
-        local = SqliteStore(data / "store.sqlite", has_peers=count > 1)
+        local = SqliteStore(data / STORE_FILE, has_peers=count > 1)
         stack.callback(local.close)
-        origin = Origin(data, state.path, index)
-        # The `rekey` of release 0.5 listed no former secrets, but left its note of the data folder.
-        if count == 1 and not (adopt or origin.was_last_used()):
-            _check_is_own(local, state, data)
+        if count == 1 and not adopt:
+            check_is_own(local.describe().position, state, data)
         disk = LocalDisk(data / FILES_FOLDER, local.watchdog)
-        origin.check_store(local.describe().position)
-        local.high_waters.append(origin.high_water)
         store: Store = local
         if count == 1:
-            await _begin_alone(local, state.identity, origin)
+            await _begin_alone(local, state.identity)
             blobs = Blobs(store, disk)
         else:
             store, blobs = await open_replica(stack, state, index, data, listen, local, disk)
@@ -61,29 +56,32 @@ async def open_storage(
         yield Storage(store, blobs)
 
 
-def _check_is_own(store: SqliteStore, state: StateDir, data: Path) -> None:
-    """A store of a release up to 0.3 names no cluster."""
-    eras = store.describe().position.lineage
-    if eras and eras[-1].cluster not in state.identities():
+def check_is_own(position: Position, state: StateDir, data: Path) -> None:
+    """Raises InputError if `data`, whose store is at `position`, is another cluster's.
+
+    A store of a release up to 0.3 names no cluster.
+    """
+    # The `rekey` of release 0.5 listed no former secrets, but each start left one stamp in both.
+    with suppress(OSError):
+        if (state.path / "origin-0").read_bytes() == (data / "origin-seen").read_bytes():
+            return
+    if position.lineage and position.lineage[-1].cluster not in state.identities():
         raise InputError(
-            f"{data} holds the data of another cluster than that of {state.path}: correct --data "
-            "or --dir, or pass --adopt once to take that data over, as after a `rekey` by "
+            f"{data} holds the data of another cluster than that of {state.path}: correct the "
+            "folders, or pass --adopt once to take that data over, as after a `rekey` by "
             "release 0.5 or earlier"
         )
 
 
-async def _begin_alone(store: SqliteStore, cluster: str, origin: Origin) -> None:
+async def _begin_alone(store: SqliteStore, cluster: str) -> None:
     """Each start is an era, so that this disk's backups can be told apart if the cluster grows."""
     if refusal := why_unreadable(store.value(FORMAT_KEY)):
         raise TimeweaveError(refusal)
-    position = store.describe().position
-    lineage = position.continued(cluster, not origin.is_original(position))
-    changes = {LINEAGE_KEY: msgspec.msgpack.encode(lineage)}
-    if lineage[-1].is_restore:
-        changes |= new_epoch()
+    lineage = store.describe().position.continued(cluster)
+    changes = {LINEAGE_KEY: msgspec.msgpack.encode(lineage)} | new_epoch()
+    if store.value(PENDING_KEY):
+        changes[PENDING_KEY] = b""
     try:
         await store.commit(changes)
     except Unavailable:  # on a full disk it can still give agents their schedules
         store.unsaved = changes
-    else:
-        origin.renew(store.describe().position)

@@ -171,11 +171,6 @@ class HighWater:
             return revision if revision == copy else 0
         return 0
 
-    def is_as_written(self) -> bool:
-        """False once a copy has given it an earlier date. Raises OSError."""
-        file = self._path.stat()
-        return file.st_ctime_ns == file.st_mtime_ns
-
     def write(self, revision: int) -> None:
         with contextlib.suppress(OSError):
             descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)

@@ -21,12 +21,12 @@ import msgspec
 from timeweave.control.storage import aside
 from timeweave.control.storage.disk import HUNG, Watchdog
 from timeweave.control.storage.lineage import (
-    FOUNDED_KEY,
     LINEAGE_KEY,
+    OVERRULED_KEY,
+    PENDING_KEY,
     Copy,
     Lineage,
     Position,
-    founding_date,
 )
 from timeweave.control.storage.sealed_file import (
     ClosedMark,
@@ -59,7 +59,6 @@ class SqliteStore(Store):
         self._high_water = HighWater(self._file.path)
         self._closed = ClosedMark(self._file.path)
         self._alone = self._on_disk and not has_peers  # to peers, an earlier state is an old disk
-        self.high_waters = [self._high_water] * self._alone  # each is told of every commit
         self._lock = threading.Lock()  # over the contents, which are changed only by the thread
         self._contents = Contents()
         self._damaged = self._unwritten = False  # the file is still to be set aside; to be filled
@@ -92,8 +91,9 @@ class SqliteStore(Store):
         with contextlib.suppress(OSError, DamagedStore):
             self._check()
         self._file.close()
-        if self._on_disk:
+        if self._alone:
             self._high_water.remove()
+        if self._on_disk:
             self._closed.put()
 
     async def get(self, key: str) -> Entry | None:
@@ -129,6 +129,7 @@ class SqliteStore(Store):
             head, lineage = self._contents.head, self._contents.entries.get(LINEAGE_KEY)
             unproven = [] if lineage else list(self._contents.entries.values())
         position = Position.of(lineage.value if lineage else None, head.revision)
+        overruled = self.value(OVERRULED_KEY)
         return Copy(
             position,
             Position.of(head.promise, 0).lineage,
@@ -136,7 +137,8 @@ class SqliteStore(Store):
             self._damaged and not head.revision,
             bool(self._orphans),
             frozenset((entry.revision, digest_of([entry])) for entry in unproven),
-            founded_at=founding_date(self.value(FOUNDED_KEY), position),
+            self.value(PENDING_KEY) or b"",
+            msgspec.msgpack.decode(overruled, type=tuple[str, ...]) if overruled else (),
         )
 
     async def copy(self, revision: int, entries: list[Entry], deleted: list[str] | None) -> None:
@@ -201,8 +203,8 @@ class SqliteStore(Store):
                 self._note_damage(error)
                 self._mend()
                 self._file.write(self._contents.head, head, entries, deleted)
-            for each in self.high_waters:
-                each.write(head.revision)
+            if self._alone:
+                self._high_water.write(head.revision)
         with self._lock:
             self._contents.head, held = head, self._contents.entries
             for key in list(held) if deleted is None else deleted:

@@ -17,13 +17,13 @@ from dataclasses import dataclass
 from timeweave.control.waking import Signal
 from timeweave.errors import InputError, TimeweaveError
 
-FORMAT_VERSION = 4  # raise it in each release whose records gain a field or an encoding
+FORMAT_VERSION = 5  # raise it in each release whose records gain a field or an encoding
 FORMAT_KEY = "format"
 # Releases up to 0.3 look at the format only as they start. None can read this as a record, so none
 # can lead and write records back without the fields that it does not know.
 BAR_KEY = "settings/"
 BLOB_PREFIX = "blobs/"
-EPOCH_KEY = "epoch"  # random, and new whenever the store may have lost commits, as in a restore
+EPOCH_KEY = "epoch"  # random, and new at every start of all controllers; see `groups.history`
 LEADER_KEY = "leader"  # the index of a controller, which is named the leader while it is ready
 NOTED_PREFIX = "noted/"  # by cluster: the revocations in all controllers' folders at a recovery
 MAX_COMMIT_BYTES = 1 << 20  # etcd takes 1.5 MiB a request; anything larger belongs in a blob

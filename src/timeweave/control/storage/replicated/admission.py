@@ -11,6 +11,7 @@ import secrets
 import time
 from urllib.parse import urlsplit
 
+from timeweave.control.storage.lineage import pending_restore
 from timeweave.control.storage.replicated.etcd_client import EtcdClient
 from timeweave.control.storage.replicated.generation import PROBE_TIMEOUT_S
 from timeweave.control.storage.replicated.neighbours import RETRY_S, Neighbours
@@ -95,6 +96,15 @@ class Sponsors:
         ]
         number = max((report.generation for report in able), default=0)
         return [report for report in able if report.generation == number]
+
+    async def check_nothing_pending(self, cluster: str) -> None:
+        """Raises Unavailable if joining would replace a backup that has yet to be put in force."""
+        own = self._mirror.describe()
+        if own.pending and pending_restore({0: own, 1: await self._any().describe()}, cluster) == 0:
+            raise Unavailable(
+                "a backup has been restored here, but the other controllers have kept running: "
+                "restart them all at once, or empty this --data to drop the backup"
+            )
 
     async def admission(self, candidate: Candidate) -> Admission:
         """Another may be the learner. It rests after a failure, and this one then has its turn."""

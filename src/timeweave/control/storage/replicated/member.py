@@ -14,8 +14,13 @@ import msgspec
 from timeweave.control.lifetimes import Work, race, stop
 from timeweave.control.storage.disk import HUNG, STALL_S
 from timeweave.control.storage.files import Fetcher
-from timeweave.control.storage.lineage import FOUNDED_KEY, LINEAGE_KEY, Copy, Position
-from timeweave.control.storage.origin import Origin
+from timeweave.control.storage.lineage import (
+    LINEAGE_KEY,
+    OVERRULED_KEY,
+    PENDING_KEY,
+    Copy,
+    Position,
+)
 from timeweave.control.storage.replicated import admission, recovery
 from timeweave.control.storage.replicated.admission import (
     JOIN_WITHIN_S,
@@ -44,7 +49,6 @@ from timeweave.control.storage.store import (
     ABSENT,
     FORMAT_KEY,
     FORMAT_VERSION,
-    NOTED_PREFIX,
     new_epoch,
     why_unreadable,
 )
@@ -76,10 +80,9 @@ class Member:
         self.generation: Generation | None = None  # while voting
         self.trouble = self._obstacle = ""
         self._etcd_address, self._setup, self._mirror = etcd_address, setup, mirror
-        self._fetcher, self._state, self._cluster = fetcher, state, state.identity
+        self._fetcher, self._cluster = fetcher, state.identity
         self._sponsors = Sponsors(neighbours, mirror)
         self._promise_file = promise_file
-        self._origin = Origin(promise_file.parent, state.path, self.index)
         self._promised = 0
         with contextlib.suppress(OSError, ValueError):  # damaged is no worse than empty
             self._promised = int(promise_file.read_bytes()) % MAX_GENERATION
@@ -163,14 +166,7 @@ class Member:
         return self.report()
 
     async def describe(self, _: None) -> Copy:
-        revoked = await asyncio.to_thread(self._state.revocations)
-        copy, is_original, is_replaced = self._mirror.describe(), self._proven, False
-        if not (is_original or self._mirror.watchdog.stalled):
-            is_original = await asyncio.to_thread(self._origin.is_original, copy.position)
-            is_replaced = await asyncio.to_thread(self._origin.is_replaced)
-        return msgspec.structs.replace(
-            copy, revoked=revoked, is_original=is_original, is_replaced=is_replaced, now=time.time()
-        )
+        return self._mirror.describe()
 
     async def promise(self, order: Order) -> bool:
         self._check_waiting(order)
@@ -245,10 +241,6 @@ class Member:
         with self._mirror.watchdog.timing():
             write_durably(self._promise_file, b"%d" % generation)
 
-    def _renew_origin(self) -> None:
-        with self._mirror.watchdog.timing():
-            self._origin.renew(self._mirror.describe().position)
-
     def _check_waiting(self, order: Order) -> None:
         self._check_life(order)
         if self._phase is not Phase.WAITING:
@@ -291,11 +283,11 @@ class Member:
             raise Unavailable("the copy to found from has changed")
         lineage = order.lineage or records.position.continued(self._cluster)
         values = records.values | {LINEAGE_KEY: msgspec.msgpack.encode(lineage)}
-        values[FOUNDED_KEY] = msgspec.msgpack.encode((lineage[-1].token, order.date))
-        if order.is_restore:
+        values.pop(PENDING_KEY, None)
+        if order.begins_epoch:
             values |= new_epoch()
-        if order.revoked:
-            values[NOTED_PREFIX + self._cluster] = msgspec.msgpack.encode(order.revoked)
+        if order.overruled:
+            values[OVERRULED_KEY] = msgspec.msgpack.encode(order.overruled)
         url = member_url(self.index, self._etcd_address)
         async with run_etcd(self._setup, url, [url]) as (etcd, ended):
             await race(ended, self._load_and_vote(self._generation(order.generation, etcd), values))
@@ -306,6 +298,7 @@ class Member:
         await self._vote(generation)
 
     async def _join(self) -> None:
+        await self._sponsors.check_nothing_pending(self._cluster)
         await self._setup.make_room()
         url = member_url(self.index, self._etcd_address)
         candidate = Candidate(self.index, url, await self.neighbours.unresolved())
@@ -324,7 +317,6 @@ class Member:
 
     async def _vote(self, generation: Generation) -> None:
         await generation.replace_mirror()
-        await asyncio.to_thread(self._renew_origin)
         self._phase, self.generation = Phase.VOTING, generation
         self._quorum, self.trouble = True, ""
         self.changed.notify()

@@ -100,9 +100,9 @@ class Order(msgspec.Struct, frozen=True):
     lineage: Lineage = ()  # with the new era
     source: int | None = None  # the controller whose copy to found from
     position: Position | None = None  # of that copy
-    revoked: dict[str, int] = {}  # what any controller has noted
-    is_restore: bool = False  # that copy may lack commits that were acknowledged
-    date: float = 0.0  # by the median of the controllers' clocks
+    # That copy may be an old one. Earlier releases know this by its other name.
+    begins_epoch: bool = msgspec.field(default=False, name="is_restore")
+    overruled: tuple[str, ...] = ()  # if that copy is a backup: see `lineage`
     is_partial: bool = False  # some controllers were not halted, and may be running
 
 

@@ -19,11 +19,10 @@ import asyncio
 import contextlib
 import logging
 import ssl
-import statistics
 import time
 from collections.abc import Collection, Sequence
 
-from timeweave.control.storage.lineage import Copy, Position, in_force
+from timeweave.control.storage.lineage import Copy, Position, eras_of, in_force, pending_restore
 from timeweave.control.storage.replicated.credentials import Credentials
 from timeweave.control.storage.replicated.peers import (
     Order,
@@ -121,9 +120,7 @@ async def recover(
     if [report.life for report in final] != [report.life for report in halted]:
         raise Unavailable("a controller restarted during recovery")
 
-    described = await _copies(peers, final)
-    noted = dict(sorted(each for copy in described.values() for each in copy.revoked.items()))
-    copies = _without_strangers(described, reports)
+    copies = _without_strangers(await _copies(peers, final), reports)
     source = in_force(copies, cluster)
     position = copies[source].position
     mixed = any(report.is_earlier for report in final)
@@ -131,11 +128,15 @@ async def recover(
         orders = {r.index: Order(r.life, generation) for r in final}
         able = [peer for peer in peers if copies[peer.index].position == position]
     else:
-        # Every commit is on a majority of the disks, and so on one of any majority of originals.
-        originals = sum(c.is_original and c.position.leads_to(position) for c in copies.values())
-        date = statistics.median([copy.now for copy in described.values() if copy.now] or [0.0])
-        is_restore = 2 * originals <= count
-        terms = position.continued(cluster, is_restore), source, position, noted, is_restore, date
+        is_restore = pending_restore(copies, cluster) is not None
+        overruled = eras_of(copies.values()) if is_restore else ()
+        behind = {
+            i for i, it in copies.items() if it.position.revision and it.position.leads_to(position)
+        }
+        # Every commit is in a majority's memory, and so in that of one of any proven majority.
+        begins_epoch = is_restore or 2 * sum(r.proven for r in final if r.index in behind) <= count
+        lineage = position.continued(cluster, is_restore or 2 * len(behind) <= count)
+        terms = lineage, source, position, begins_epoch, overruled
         orders = {
             r.index: Order(r.life, generation, *terms, len(peers) < count and not skipped)
             for r in final
