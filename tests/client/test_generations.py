@@ -17,7 +17,6 @@ from timeweave.control.groups.generations import (
     decide,
     first_record,
 )
-from timeweave.control.groups.restores import objection
 from timeweave.model.custody import Custody, Held, Number
 from timeweave.remote.rendezvous import Join, Progress, name_ranks
 
@@ -315,15 +314,6 @@ def test_a_minority_that_cannot_know_goes_on_only_by_discarding_the_step():
     restarted = [join(host, incarnation=2, admit=True) for host in range(3)]
     arrivals = [*restarted, join(3, 0, progress=Progress(4, 5), admit=True)]
     assert "nobody can know whether step 5 counts" in waiting(launched(), arrivals, quiet_s=LONG_S)
-
-
-@pytest.mark.parametrize("resuming", [False, True])
-def test_a_restored_record_serves_only_all_members_and_none_that_could_have_been_replaced(resuming):
-    def is_refused(hosts, admit):
-        arrivals = [join(host, 0, admit=admit, resuming=resuming) for host in range(hosts)]
-        return bool(objection(launched(), arrivals))
-
-    assert (is_refused(4, False), is_refused(3, False), is_refused(4, True)) == (False, True, True)
 
 
 def test_a_stored_record_of_the_first_format_opens():

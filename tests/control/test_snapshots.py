@@ -1,6 +1,5 @@
 """A launch goes on only once, though the controller cannot tell a snapshot from a restart."""
 
-import copy
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -9,52 +8,54 @@ import pytest
 
 from tests.control.conftest import ScriptedService
 from tests.waiting import eventually
-from timeweave.agent.witness import Witness
-from timeweave.control.groups import generations, witnesses
+from timeweave.control.groups import generations, rendezvous
+from timeweave.control.groups.attendance import Attendance
 from timeweave.remote.connection import Controllers
 from timeweave.remote.messages import Registration
-from timeweave.remote.rendezvous import PATH, Answer, Join, Progress
-from timeweave.remote.telemetry import Counters, Heartbeat, HeartbeatAnswer
+from timeweave.remote.rendezvous import EXITED, PATH, Answer, Holding, Join, Progress
+from timeweave.remote.telemetry import Counters, Heartbeat
 
-UNHEARD, RESTORED = "has been heard since", "were restored from a backup, and"
-
-
-def send_heartbeats(service, memories, *hosts, deaf=False):
-    for host in 2 * hosts:  # the first may be answered by a question
-        beat = Heartbeat(Registration(service.hosts[host], 1, "127.0.0.1", 1), Counters())
-        memories[host].fill_in(beat)
-        answer = service.call("POST", "/v1/agents/heartbeat", beat, into=HeartbeatAnswer)
-        if answer.asks or not deaf:
-            memories[host].hear(answer)
+DOUBTED, UNKNOWN = "may have gone on alone", "no record of this group"
+TOO_FEW = "which may be alive"
 
 
 class Launch:
-    """One rank on each of four hosts, whose agents' memories are real."""
+    """One process on each of four hosts. Only they remember anything, and no agent does."""
 
     def __init__(self, folder):
-        self.service = ScriptedService(folder)
-        self.witnesses = [Witness() for _ in range(6)]
+        self.service, self.entered, self.attempts = ScriptedService(folder), {}, 0
         with self.service.running():
-            self.beat(*range(6))
-            assert self.go_on(0, 1, 2, 3, generation=-1) is True
+            assert self.go_on(0, 1, 2, 3) is True
 
-    def beat(self, *hosts, deaf=False):
-        send_heartbeats(self.service, self.witnesses, *hosts, deaf=deaf)
+    def beat(self, *hosts, listing=None):
+        """Their agents list them as "working", "failed" or "exited", or list nothing."""
+        for host in hosts:
+            beat = Heartbeat(Registration(self.service.hosts[host], 1, "127.0.0.1", 1), Counters())
+            if listing:
+                its, has_exited = self.entered[host], listing == "exited"
+                place = "g" + EXITED * has_exited, its.generation, (host,)
+                known = {"closed": has_exited, "ended": listing == "failed", "epoch": its.epoch}
+                beat.holdings = [Holding(*place, **known)]
+            self.service.call("POST", "/v1/agents/heartbeat", beat)
 
-    def go_on(self, *ranks, generation=0, deaf=(), stale="", **fields):
-        """True, or why not, unless that is `stale`. The `deaf` miss their admission."""
+    def go_on(self, *ranks, deaf=(), new=(), **fields):
+        """True, or why not. The `deaf` miss their admission, and the `new` replace their ranks."""
+        self.attempts += 1
+        self.coming = set(ranks) - set(new)  # a reform waits for these, and for no others
+        admitted, anchors = {}, {}
 
         def ask(rank):
-            host = self.service.hosts[rank]
-            join = Join(
-                "job", "g", f"{rank}.{generation}", host, 1, (rank,), 4, generation, **fields
-            )
+            its = None if rank in new else self.entered.get(rank)
+            last = {"generation": its.generation, "epoch": its.epoch} if its else {}
+            last |= {"anchor": anchors.get(rank), "reaches_anchor": rank in anchors or None}
+            host = self.service.hosts[rank + 4 * (rank in new)]
+            place = f"{rank}.{self.attempts}", host, 1, (rank,), 4
+            join = Join("job", "g", *place, launch_id="id", **last, **fields)
             answer = Controllers(self.service.state).call("POST", PATH, join, into=Answer)
+            anchors[rank] = answer.anchor
             if answer.membership and rank not in deaf:
-                self.witnesses[rank].note_entry(answer.membership)
-            reasons = (
-                words for words in (UNHEARD, RESTORED) if words in answer.waiting and words != stale
-            )
+                admitted[rank] = answer.membership
+            reasons = (it for it in (DOUBTED, UNKNOWN, TOO_FEW) if it in answer.waiting)
             return bool(answer.membership) or next(reasons, "")
 
         def ask_all():
@@ -62,29 +63,35 @@ class Launch:
             return len(outcomes) == 1 and outcomes.pop()
 
         with ThreadPoolExecutor() as threads:
-            return eventually(ask_all, timeout_s=60)
+            outcome = eventually(ask_all, timeout_s=60)
+        self.entered |= admitted
+        return outcome
+
+    def put_back(self, name):
+        shutil.rmtree(data := self.service.folder / "data")
+        shutil.copytree(self.service.folder / name, data)
+
+    def snapshot(self, name):
+        shutil.copytree(self.service.folder / "data", self.service.folder / name)
 
     @contextmanager
     def rolled_back(self):
-        data, snapshot = self.service.folder / "data", self.service.folder / "snapshot"
-        shutil.copytree(data, snapshot)
+        """The launch is seen working, and what it does then is lost."""
+        self.snapshot("before")
         with self.service.running():
+            self.beat(0, 1, 2, 3, listing="working")
             yield
-        shutil.rmtree(data)
-        snapshot.rename(data)
+        self.put_back("before")
 
 
 @pytest.fixture
 def launch(tmp_path, monkeypatch):
-    monkeypatch.setattr("timeweave.control.storage.origin.Origin.is_original", is_original)
-    monkeypatch.setattr(generations, "GRACE_S", 0.5)
-    monkeypatch.setattr(witnesses, "HEARING_S", 0.5)
-    return Launch(tmp_path)
-
-
-def is_original(origin, position):
-    """As with a snapshot, which keeps the inodes' times."""
-    return bool(position.revision)
+    monkeypatch.setattr(generations, "GRACE_S", 0.25)
+    monkeypatch.setattr(rendezvous, "HEARING_S", 0.25)
+    monkeypatch.setattr(rendezvous, "POLL_S", 0.25)
+    launch = Launch(tmp_path)
+    monkeypatch.setattr(Attendance, "awaited", lambda _, record, came, *__: launch.coming - came)
+    return launch
 
 
 @pytest.mark.parametrize(
@@ -94,101 +101,79 @@ def is_original(origin, position):
 )
 def test_the_rest_do_not_go_on_after_a_rollback(launch, first, second, fields):
     with launch.rolled_back():
-        launch.beat(0, 1, 2, 3, deaf=True)
         assert launch.go_on(*first, **fields) is True
     with launch.service.running():
-        launch.beat(*second)
-        assert launch.go_on(*second, **fields) == UNHEARD
-        launch.beat(*first)
-        assert launch.go_on(*second, stale=UNHEARD, **fields) == RESTORED
+        launch.beat(*second, listing="working")
+        assert launch.go_on(*second, **fields) == DOUBTED
+        launch.beat(*first, listing="working")
+        eventually(lambda: launch.go_on(*second, **fields) == UNKNOWN)
 
 
-def test_a_host_outside_the_launch_can_tell_of_the_rollback(launch):
+def test_a_launch_goes_on_once_though_its_hosts_caches_are_rolled_back_too(launch):
     with launch.rolled_back():
-        launch.beat(5)
-    with launch.service.running():
-        launch.beat(5)
-    with launch.service.running():
-        launch.beat(*range(6))
-        assert launch.go_on(1, 2, 3) == RESTORED
-
-
-def test_after_a_restart_most_go_on_without_a_silent_host(launch):
-    with launch.service.running():
-        launch.beat(1, 2, 3)
-        assert launch.go_on(2, 3) is True
-
-
-def test_under_run_silent_hosts_outside_the_launch_may_be_its_replacements(launch):
-    with launch.service.running():
-        launch.beat(1, 2, 3, 4)
-        assert launch.go_on(1, 2, 3, admit=True) == UNHEARD
-        launch.beat(5)
-        assert launch.go_on(1, 2, 3, stale=UNHEARD, admit=True) is True
-
-
-def test_hosts_that_lost_their_caches_cannot_vouch_for_a_launch(launch):
-    with launch.rolled_back():
-        launch.beat(0, 1, 2, 3, deaf=True)
         assert launch.go_on(0, 1) is True
-    launch.witnesses[:2] = Witness(), Witness()
-    for _ in range(2):  # by the second start they remember the first
+    for _ in range(2):
         with launch.service.running():
             launch.beat(0, 1, 2, 3)
-            assert launch.go_on(2, 3) == UNHEARD
+            assert launch.go_on(2, 3) == DOUBTED
 
 
-def test_they_vouch_for_it_again_once_it_has_gone_on(launch):
-    launch.witnesses[:2] = Witness(), Witness()
-    with launch.service.running():
-        launch.beat(0, 1, 2, 3)
-        assert launch.go_on(0, 1, 2, 3) is True
-    with launch.service.running():
-        launch.beat(0, 1, 2, 3)
-        assert launch.go_on(2, 3, generation=1) is True
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing that is left knows of the lost generation"
-)
-def test_a_launch_goes_on_once_though_its_hosts_caches_are_rolled_back_too(launch):
-    snapshots = copy.deepcopy(launch.witnesses[:2])
+def test_nor_does_it_go_on_again_once_those_that_went_on_have_exited(launch):
     with launch.rolled_back():
-        launch.beat(0, 1, 2, 3, deaf=True)
-        launch.go_on(0, 1)
-    launch.witnesses[:2] = snapshots
-    with launch.service.running():
-        launch.beat(0, 1, 2, 3)
-        assert launch.go_on(2, 3) is not True
-
-
-def test_nor_do_they_if_one_of_them_missed_its_admission_to_a_lost_generation(launch):
-    """A generation makes no step without all of its hosts, so only the one after it counts."""
-    with launch.rolled_back():
-        launch.beat(0, 1, 2, 3, deaf=True)
-        assert launch.go_on(0, 1, deaf=[1]) is True
-        first = launch.go_on(0, generation=1)
-    with launch.service.running():
-        launch.beat(1, 2, 3)
-        assert [first, launch.go_on(1, 2, 3)].count(True) == 1
-
-
-def test_a_launch_halves_again_once_that_host_can_tell_of_it(launch):
-    def has_a_later_mark():
-        launch.beat(1)
-        return launch.go_on(0, generation=1) is True
-
-    with launch.rolled_back():
-        launch.beat(0, 1, 2, 3, deaf=True)
-        assert launch.go_on(0, 1, deaf=[1]) is True
-        eventually(has_a_later_mark)
-    with launch.service.running():
-        launch.beat(1, 2, 3)
-        assert launch.go_on(1, 2, 3) == RESTORED
-
-
-def test_after_a_step_it_halves_again_with_no_word_from_the_lost_host(launch):
-    with launch.service.running():
-        launch.beat(0, 1, 2, 3)
         assert launch.go_on(0, 1) is True
-        assert launch.go_on(0, generation=1, progress=Progress(0)) is True
+    with launch.service.running():
+        launch.beat(0, 1, listing="exited")
+        assert launch.go_on(2, 3) == UNKNOWN
+
+
+@pytest.mark.parametrize("admit", [False, True])
+def test_after_a_restart_most_go_on_without_a_silent_host(launch, admit):
+    with launch.service.running():
+        assert launch.go_on(1, 2, 3, admit=admit) is True
+
+
+@pytest.mark.parametrize("listing", ["working", "exited", "failed"])
+def test_half_go_on_if_the_rest_are_known_not_to_have_left(launch, listing):
+    """A process whose generation has failed may hold an admission that it has yet to read."""
+    with launch.service.running():
+        launch.beat(0, 1, listing=listing)
+        assert launch.go_on(2, 3) == (DOUBTED if listing == "failed" else True)
+
+
+def test_replacements_do_not_make_up_for_most_ranks_while_those_may_be_alive(launch):
+    with launch.rolled_back():
+        assert launch.go_on(0, 1, 2, 3, new=(1, 2, 3), admit=True) == TOO_FEW
+    with launch.service.running():
+        assert launch.go_on(1, 2, 3, admit=True) is True
+
+
+def test_nor_does_half_of_a_generation_that_one_of_its_hosts_may_never_have_entered(launch):
+    with launch.rolled_back():
+        assert launch.go_on(0, 1, deaf=[1]) is True
+        assert launch.go_on(0) == TOO_FEW
+    with launch.service.running():
+        assert launch.go_on(1, 2, 3) is True
+
+
+@pytest.mark.parametrize("has_stepped", [False, True])
+def test_it_halves_again_once_it_has_stepped_or_that_host_has_been_seen_in_it(launch, has_stepped):
+    with launch.rolled_back():
+        assert launch.go_on(0, 1) is True
+        launch.beat(1, listing=None if has_stepped else "failed")
+        assert launch.go_on(0, progress=Progress(has_stepped - 1)) is True
+    with launch.service.running():
+        assert launch.go_on(2, 3) == DOUBTED
+
+
+def test_two_generations_with_one_number_are_not_taken_for_each_other(launch):
+    launch.snapshot("first")
+    with launch.service.running():
+        assert launch.go_on(0, 1, 2, deaf=[1, 2]) is True
+    launch.snapshot("abandoned")
+    launch.put_back("first")
+    with launch.service.running():
+        assert launch.go_on(1, 2, 3) is True
+    launch.put_back("abandoned")
+    with launch.service.running():
+        launch.beat(1, 2, listing="working")
+        assert launch.go_on(0, min_size=1) == UNKNOWN

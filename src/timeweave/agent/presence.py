@@ -29,6 +29,7 @@ from timeweave.protocol.liveness.processes import Processes, launch_of
 from timeweave.protocol.liveness.timing import WARN_S
 from timeweave.remote.line import Kind
 from timeweave.remote.rendezvous import (
+    EXITED,
     PAUSE_S,
     Holding,
     Presence,
@@ -44,6 +45,7 @@ URGENT_REPORT_S = 1.0  # while a reform may be counting its grace
 HEIR_HOLDS_S = 25.0  # its launch's name, though it has not come back to this agent
 MAX_FINISHED = 512  # no more than the controllers keep of one launch
 UNUSED_GROUPS, UNUSED_S = 256, 60.0  # how many closed ones are listed, and for how long
+EXITED_RANKS, EXITED_S = 256, 600.0  # likewise, so that controllers which were down hear of exits
 
 
 class Holder(Protocol):
@@ -96,6 +98,7 @@ class Reporter:
         self._finished_file = folder.with_name(f"{folder.name}-finished")
         self._farewells = Farewells(folder.with_name(f"{folder.name}-left"))
         self._unused: TTLCache[Holding, None] = TTLCache(UNUSED_GROUPS, UNUSED_S, time.monotonic)
+        self._exited: TTLCache[Holding, None] = TTLCache(EXITED_RANKS, EXITED_S, time.monotonic)
         self._started_s = self._reported_s = -inf
         self._sending: asyncio.Task[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -161,6 +164,8 @@ class Reporter:
         """Their process has ended."""
         if its.group == launch_name(its.group):
             self._exits.append(_Bequest("", its, ranks))
+            place = launch_name(its.group) + EXITED, its.generation, ranks
+            self._exited[Holding(*place, closed=True, epoch=its.epoch)] = None
             self.wake()
 
     def note_finished(self, family: str, ranks: tuple[int, ...]) -> None:
@@ -182,16 +187,18 @@ class Reporter:
         back = {each.beacon.name for each in self._clients if each.beacon}
         heirs = self._heirs if time.monotonic() < self._started_s + HEIR_HOLDS_S else ()
         holders: list[Holder | Heir] = [*self._clients, *(h for h in heirs if h.name not in back)]
-        places = [] if group else [*self._unused, *self._farewells.holdings()]
+        places = [] if group else [*self._unused, *self._exited, *self._farewells.holdings()]
         for each in holders:
             its = each.membership
             if its and not each.joining and group in ("", its.group) and not family_of(its.group):
-                place = its.group, its.generation, each.ranks
+                place = Holding(
+                    its.group, its.generation, each.ranks, ended=each.ended, epoch=its.epoch
+                )
                 if (silent_s := each.silent_s()) < WARN_S:
-                    places.append(Holding(*place, ended=each.ended))
+                    places.append(place)
                 elif not each.ended or (silent_s < PAUSE_S and not group):
                     for_s = int(min(silent_s, PAUSE_S))
-                    places.append(Holding(*place, alive=False, silent_s=for_s, ended=each.ended))
+                    places.append(msgspec.structs.replace(place, alive=False, silent_s=for_s))
         return places
 
     def wake(self) -> None:

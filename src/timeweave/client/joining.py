@@ -323,6 +323,7 @@ class Seat:
         fields["failure"], fields["cause"] = shorten(failure or ""), self.cause if failure else None
         generation, patience_s = self.membership.generation, self.arrival_timeout_s
         fields["launch"], fields["custody"] = self.first.launch, self.custody
+        fields["epoch"] = self.first.epoch
         return replace(self._request, generation=generation, patience_s=patience_s, **fields)
 
     def show_life(

@@ -83,7 +83,6 @@ class Leader:
             lambda: frozenset(cluster.settings.drained_hosts),  # even those that have gone
             is_submitted=lambda job: job in catalog.jobs,
             are_joined=self._are_joined,
-            witnesses=self.witnesses,
         )
         self.telemetry = Telemetry()
         self.surveys = Surveys()

@@ -42,6 +42,7 @@ class Membership(msgspec.Struct, frozen=True, dict=True):
     committed_step: int = -1  # the last step of earlier generations that counts
     launch: str = ""  # random, and new each time that a launch starts under the group's name
     silence_s: Silence = SILENCE_S
+    epoch: str = ""  # the controllers', at its reform. After a restore a number can come twice
 
     @cached_property
     def size(self) -> int:

@@ -10,7 +10,7 @@ from timeweave.control.storage.store import EPOCH_KEY, Entry, new_epoch
 
 
 def restore(cluster, backup):
-    """As a controller does that finds its data folder to be a copy."""
+    """All controllers start, on these records."""
     cluster.kill_leader()
     cluster.entries.clear()
     cluster.entries.update(backup | {EPOCH_KEY: Entry(EPOCH_KEY, new_epoch()[EPOCH_KEY], 1)})
@@ -42,7 +42,7 @@ def restore_and_reform(is_heard, admit=False, in_subgroup=False):
         group.barrier()
         stage.sleep(5)
         group.arrival_timeout_s, seen = 10, []
-        with pytest.raises(CollectiveError, match=r"no record of this group|restored from a back"):
+        with pytest.raises(CollectiveError, match=r"no record of this group|gone on alone"):
             seen.append(group._reform(admit=admit).members)
             stage.sleep(due_s - stage.kernel.now())
             group._reform(admit=admit)
@@ -152,7 +152,7 @@ def test_half_of_a_subgroup_does_not_go_on_after_the_other_half_has_and_has_clos
             try:
                 members = subgroup.reform().members
             except CollectiveError as error:
-                members = "restored from a backup" in str(error)
+                members = "all controllers have restarted" in str(error)
         stage.sleep(150)
         return members
 
@@ -255,7 +255,7 @@ def test_nor_does_an_older_subgroup_then_go_on_twice():
         assert group.reform().members == (0, 1, 2, 3)
         sleep_until(210)
         if group.rank >= 2:
-            with pytest.raises(CollectiveError, match="restored from a back"):
+            with pytest.raises(CollectiveError, match="all controllers have restarted"):
                 subgroup.reform()
         sleep_until(320)
         return True

@@ -40,6 +40,7 @@ import msgspec
 from timeweave.control.groups.blame import Blame
 from timeweave.control.groups.custody import Custodian, Stray, fits, newest
 from timeweave.control.groups.muster import Contacts
+from timeweave.control.groups.quorums import Quorum
 from timeweave.control.groups.spares import Place, Spares, in_last_places, places_of
 from timeweave.control.groups.verdicts import Owed, settle_messages
 from timeweave.model.cause import Cause
@@ -80,7 +81,6 @@ class Record(msgspec.Struct, frozen=True):
     settled: dict[int, int] = {}  # an earlier generation's last step that counts
     suspects: frozenset[str] = frozenset()  # blamed by most when this generation formed
     format: Literal[1] = 1
-    formed_at: int = 0  # the revision that first held this generation, if it has been written again
     resumptions: int = 0  # of all generations so far
     resumed: int = 0  # of the latest ones, without a reform between
     broken: str = ""  # why this generation cannot resume
@@ -101,8 +101,9 @@ class Record(msgspec.Struct, frozen=True):
     first_generation: int = 0  # of the present launch
     ended: int | None = None  # the generation in which its run finished, as its program counts
     earlier: dict[str, int | None] = {}  # `ended` for earlier launches, by id
-    epoch: str = ""  # in which a launch's record is known to be current; see `restores`
+    epoch: str = ""  # in which it is known to be current; see `history`
     current_since: int = 0  # the first generation whose subgroups are current too
+    unproven: tuple[Quorum, ...] = ()  # that a reform must hold, unless all have entered this
     vacant: tuple[Place, ...] = ()  # under `run`: the places that lack ranks
     seated: dict[
         str, tuple[int, ...]
@@ -166,10 +167,8 @@ class Record(msgspec.Struct, frozen=True):
     def has_member(self, join: Join) -> bool:
         """It may have given up on a resumption just as that was decided."""
         its = self.membership
-        return 0 <= its.generation - join.generation <= self.resumed and join.launch in (
-            its.launch,
-            "",
-        )
+        is_its = join.launch in (its.launch, "") and join.epoch in (its.epoch, "")
+        return is_its and 0 <= its.generation - join.generation <= self.resumed
 
 
 @dataclass(frozen=True)
@@ -390,6 +389,7 @@ def _resume(record: Record, members: Sequence[Join]) -> Record:
     known = len(begun) <= MAX_UNUSED and all(join.unused is not None for join in members)
     return msgspec.structs.replace(
         following,
+        membership=msgspec.structs.replace(following.membership, epoch=record.membership.epoch),
         resumptions=record.resumptions + 1,
         resumed=record.resumed + 1,
         begun=tuple(sorted(begun)) if known else None,

@@ -181,7 +181,7 @@ class Meeting:
         record = self.record
         if record is None or record.has_member(join):
             return False
-        return 0 <= join.generation < record.membership.generation or record.has_outlived(join)
+        return 0 <= join.generation <= record.membership.generation or record.has_outlived(join)
 
     def refusal(self, join: Join) -> str:
         """Why asking again would not help, if so."""

@@ -62,11 +62,6 @@ class Sightings:
                 places.by_group.setdefault(each.group, []).append(each)
         return places.by_group.get(group, [])
 
-    def holdings_below(self, host: str, launch: str) -> list[Holding]:
-        """The same for all subgroups of a launch."""
-        listed = self._places.get(host, _UNHEARD).listed
-        return [each for each in listed if each.group.startswith(f"{launch}/")]
-
     def heard_s(self, host: str) -> float:
         """When its agent last listed its places."""
         return self._places.get(host, _UNHEARD).at_s

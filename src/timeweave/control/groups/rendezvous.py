@@ -27,7 +27,7 @@ from typing import cast
 import msgspec
 from cachetools import TTLCache
 
-from timeweave.control.groups import restores
+from timeweave.control.groups import history
 from timeweave.control.groups.archive import Archive
 from timeweave.control.groups.attendance import Attendance, is_rootless
 from timeweave.control.groups.custody import Stray
@@ -49,7 +49,6 @@ from timeweave.control.groups.requests import read_join
 from timeweave.control.groups.rings import Rings
 from timeweave.control.groups.verdicts import with_routes_settled
 from timeweave.control.groups.vigil import Vigil, merged
-from timeweave.control.groups.witnesses import Witnesses
 from timeweave.control.storage.store import ABSENT, Store
 from timeweave.control.waking import Signal
 from timeweave.errors import InputError, TimeweaveError, Unavailable
@@ -76,6 +75,7 @@ from timeweave.remote.rendezvous import (
     name_ranks,
     route_family,
 )
+from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 MAX_MEETINGS = 8192
 TRIED_HOSTS = 3  # of a group, to any of which an outsider needs a path
@@ -92,7 +92,8 @@ UNHEARD_S = 5.0  # over two reports of a rank that is alive
 REPORTING_S = 3.0  # in which an agent says again that a rank is alive
 READ_EVERY_S = 0.25  # during a reform
 STALL_S = 1.0  # a tick that takes this long was deaf
-CONFIRM_AFTER_S = 0.25  # so that one look at a restored launch serves many heartbeats
+CONFIRM_AFTER_S = 0.25  # so that one look at a launch serves many heartbeats
+HEARING_S = HEARTBEAT_EVERY_S + 1.0  # in which every agent that is well finds a new leader
 
 log = logging.getLogger(__name__)
 
@@ -106,7 +107,6 @@ class Rendezvous:
         drained: Callable[[], Collection[str]] = tuple,
         is_submitted: Callable[[str], bool] = lambda job: False,
         are_joined: Callable[[str, str, str], bool] = lambda job, host, other: True,
-        witnesses: Witnesses | None = None,
     ) -> None:
         """`running` names the groups whose records must be kept, however old they are.
 
@@ -119,7 +119,7 @@ class Rendezvous:
         self._rings = Rings(time.monotonic)
         self._attendance = Attendance(self._sightings, self.deaths, running)
         self._archive = Archive(store, running, fence or {})
-        self._witnesses = witnesses or Witnesses(store)
+        self._listings, self._heard_all_s = history.Listings(), time.monotonic() + HEARING_S
         self._farewells = Farewells(self._archive)
         self._launches: TTLCache[str, Record | None]  # as their subgroups last read them
         self._launches = TTLCache(MAX_MEETINGS, POLL_S, time.monotonic)
@@ -127,7 +127,7 @@ class Rendezvous:
         self._quota, self._held = Quota(MAX_MEETINGS), 0  # the second counts requests that wait
         self._tasks: set[asyncio.Task[None]] = set()
         self._offers = Signal()  # of replacements, in any launch
-        self._confirmed: dict[str, str] = {}  # by launch: the witnesses' epoch at its last look
+        self._confirmed: set[str] = set()  # launches that are current, or are being looked at
         self._vigils: dict[str, dict[str, None]] = {}  # by host: groups that may have one there
 
     def close(self) -> None:
@@ -136,33 +136,26 @@ class Rendezvous:
 
     def note_holdings(self, host: str, holdings: Sequence[Holding]) -> None:
         self._sightings.note_holdings(host, holdings)
-        epoch = self._witnesses.epoch
+        self._listings.note(host, holdings)
         for each in holdings:
-            if "/" not in each.group and self._confirmed.get(each.group) != epoch:
+            if "/" not in each.group and each.group not in self._confirmed:
                 if len(self._confirmed) > MAX_GROUPS:
                     self._confirmed.clear()
-                self._confirmed[each.group] = epoch
+                self._confirmed.add(each.group)
                 self._start(self._confirm(each.group))
 
     async def _confirm(self, group: str) -> None:
-        """Make a restored launch's record current if it can be. Else the next heartbeat tries."""
+        """Store that a launch's record is current, if it is. Else the next heartbeat tries."""
         with contextlib.suppress(TimeweaveError, msgspec.DecodeError):
-            if not await self._epoch():
+            if not (epoch := await self._archive.epoch()):
                 return
             await asyncio.sleep(CONFIRM_AFTER_S)
             async with self._attending(group) as meeting:
-                epoch, is_doubted = await self._epoch(), self._witnesses.may_be_replaced(group)
-                if not (record := meeting.record) or (record.epoch == epoch and not is_doubted):
+                if not (record := meeting.record) or record.epoch == epoch:
                     return
-                if await restores.is_confirmed(record, self._sightings, self._archive):
-                    self._witnesses.note_current(group)
-                    if record.epoch != epoch:
-                        await self._write(group, meeting, restores.confirmed(record, epoch))
-        self._confirmed.pop(group, None)
-
-    async def _epoch(self) -> str:
-        stored = await self._archive.epoch()
-        return self._witnesses.epoch or stored
+                if self._listings.confirm(record.membership):
+                    await self._write(group, meeting, history.confirmed(record, epoch))
+        self._confirmed.discard(group)
 
     async def launches(self) -> list[LaunchInfo]:
         """The latest under each name, ending with the one that changed last."""
@@ -435,9 +428,6 @@ class Rendezvous:
     async def _write(self, group: str, meeting: Meeting, record: Record) -> bool:
         revision, meeting.revision = meeting.revision, None
         assert revision is not None
-        old = meeting.record
-        formed_at = old.formed_at or revision if old and old.membership == record.membership else 0
-        record = msgspec.structs.replace(record, formed_at=formed_at)
         try:
             won = await self._archive.write(group, record, revision)
         finally:
@@ -501,8 +491,8 @@ class Rendezvous:
         generation = record.membership.generation if record else -1
         later = (each.join for each in others if each.join.generation > generation)
         is_behind = any(not (record and record.has_outlived(join)) for join in later)
-        if record and is_behind and record.epoch != await self._epoch():
-            newer = restores.caught_up(record, [each.join for each in arrivals])
+        if record and is_behind and record.epoch != await self._archive.epoch():
+            newer = history.caught_up(record, [each.join for each in arrivals])
             if newer and await self._write(group, meeting, newer):
                 return
         if is_behind or (record and self._attendance.contradicts(record, came)):
@@ -519,8 +509,7 @@ class Rendezvous:
         )
         if meeting.is_new and meeting.waiting.missing:
             failed += self._cut_off_in_parents(group)
-        whole, epoch = await self._whole(group, record), await self._epoch()
-        is_current = not record or restores.is_current(record, whole, epoch)
+        whole, epoch = await self._whole(group, record), await self._archive.epoch()
         exits = self._exits(group, record, whole)
         await self._end_resuming_if_due(group, meeting, failed, exits)
         if barred := _contested(meeting, others, now) | self._out_of_reach(record, others):
@@ -529,7 +518,7 @@ class Rendezvous:
                 for them in (arrivals, others)
             )
         joins = [each.join for each in arrivals if not (each.join.resuming and meeting.broken)]
-        if record and is_current:
+        if record:
             if with_spares := record.with_spares(joins):  # so that a later leader knows of them
                 await self._write(group, meeting, with_spares)
                 return
@@ -537,7 +526,7 @@ class Rendezvous:
             meeting.replacements.offer(record, asking, now, self._drained())
             if meeting.replacements.offered:
                 self._offers.notify()
-        if not joins or self._witnesses.epoch not in ("", epoch):
+        if not joins:
             return
         came_s = [each.first_s for each in members] or [now]
         quiet_s, waited_s = now - max(meeting.listening_s, max(came_s)), now - min(came_s)
@@ -572,13 +561,10 @@ class Rendezvous:
         is_new = isinstance(outcome, Record) and (
             not record or outcome.membership.launch != record.membership.launch
         )
-        if isinstance(outcome, Record) and is_new:
-            outcome = restores.in_epoch(outcome, epoch)
-        elif record and not is_current and (reforming or isinstance(outcome, Record)):
-            outcome = restores.objection(record, joins) or outcome  # the better reason, too
-        elif record and isinstance(outcome, Record):
-            revision = meeting.revision or 0
-            outcome = self._witnesses.objection(record, revision, whole, joins) or outcome
+        if record and not is_new and isinstance(outcome, Record):
+            is_current = history.is_current(record, whole, epoch)
+            objection = None if is_current else self._objection(record, joins)
+            outcome = objection or self._with_quorums(record, outcome, joins, exits)
         if isinstance(outcome, Wait):
             meeting.wait(outcome)
             if record and outcome.missing:
@@ -592,16 +578,31 @@ class Rendezvous:
             outcome = msgspec.structs.replace(
                 outcome, subgroup_steps=steps, counted=again.counted, owed=again.owed
             )
+        outcome = history.in_epoch(outcome, epoch)
         formed = outcome.membership
         self._attendance.note_forming(group)  # before the write, whose answer may be lost
         if await self._write(group, meeting, outcome):
-            self._witnesses.note_current(group, is_new)
-            if record and formed.size < record.membership.size:
-                self._witnesses.note_shrunk(meeting.revision or 0)
             if failed:
                 meeting.replacements.note_reform(outcome, joins, time.monotonic(), drained)
             details = {"group": formed.group, "generation": formed.generation}
             log.info("group formed", extra=details | {"hosts": len(formed.members)})
+
+    def _objection(self, record: Record, joins: Sequence[Join]) -> Wait | None:
+        """To going on from a record that is not current."""
+        came = ranks_of(filter(record.has_member, joins))
+        is_whole = came == ranks_of(record.membership.members)
+        is_whole &= not any(join.admit for join in joins)  # or they may all have been replaced
+        if time.monotonic() < self._heard_all_s and not is_whole:
+            return Wait("the controllers have just started, and are hearing the hosts")
+        return history.objection(record, joins, self._listings)
+
+    def _with_quorums(
+        self, record: Record, formed: Record, joins: Sequence[Join], exits: Collection[int]
+    ) -> Record | Wait:
+        old, away = record.membership, self._attendance.away(record, joins, exits)
+        silent = ranks_of(it.member for it in away if it.newest.origin > old.generation)
+        ended = ranks_of(old.members) - silent
+        return history.with_quorums(record, formed, joins, ended, self._listings.of(old))
 
     def _out_of_reach(self, record: Record | None, others: Sequence[Asking]) -> set[str]:
         """The tickets of outsiders with whom the members could get no schedule."""

@@ -38,7 +38,7 @@ def read_join(body: bytes, owner: str) -> Join:
         raise InputError(f"a process on {join.host} holds a rank twice")
     if len(join.origins) < len(join.ranks):
         raise InputError(f"a process on {join.host} holds more ranks than it was launched with")
-    names = join.job + join.group + join.host + join.ticket + join.launch
+    names = join.job + join.group + join.host + join.ticket + join.launch + join.epoch
     if max(len(names), len(join.launch_id)) > MAX_NAME_LENGTH:
         raise InputError(f"a launch's names have over {MAX_NAME_LENGTH} characters")
     if not _are_in_range(_numbers_in(join)):

@@ -1,0 +1,204 @@
+"""Keeps a launch from going on twice, whatever has happened to the controllers' disks. No I/O.
+
+Disks that were rolled back look just like disks that were restarted. So every start of all
+controllers begins an *epoch*, and a record from an earlier epoch may lack later generations. Only
+the ranks' processes, whose memory no disk restores, can tell:
+
+1. A reform must keep half of its generation's processes, or `min_size`. One that is known to have
+   ended counts as kept. One that is silent does not, even if another process takes its ranks.
+2. It must keep as much of the earlier generations, back to the last that every rank entered. So
+   no generation makes a step unless half of each earlier one remember that they have left that.
+3. A record from an earlier epoch is *current* once every rank has been seen working in it.
+4. Until then it reforms only if the ranks that may have left it are too few for rule 1. A rank has
+   not left it if it asks from it, has been seen working in it, or has exited in it.
+5. Nor does it reform once any host lists a generation that the store lacks. But if all the ranks
+   that a launch began with ask from one such generation, none of them can be in a later one.
+
+Processes that replace every rank are a new launch, to which only rule 5 applies.
+"""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Sequence, Set
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from timeweave.control.groups.custody import fits
+from timeweave.control.groups.generations import Record, Wait, ranks_of
+from timeweave.control.groups.presence import MAX_GROUPS
+from timeweave.control.groups.quorums import Places, after_reform, may_have_gone_on
+from timeweave.model.membership import Membership
+from timeweave.protocol.liveness.processes import parent_generation
+from timeweave.remote.rendezvous import EXITED, Holding, Join, name_ranks
+
+_RESTARTED = "all controllers have restarted, perhaps on older data"
+
+
+@dataclass(slots=True)
+class Seen:
+    """The ranks that agents have listed in one generation during this term."""
+
+    entered: set[int] = field(default_factory=set)
+    working: set[int] = field(default_factory=set)
+    exited: set[int] = field(default_factory=set)
+
+
+class Listings:
+    """All that the agents' heartbeats have said of generations. Kept for one term."""
+
+    def __init__(self) -> None:
+        self._last: dict[str, Sequence[Holding]] = {}  # by host
+        self._groups: dict[str, dict[tuple[int, str], Seen]] = {}  # then by generation and epoch
+
+    def note(self, host: str, holdings: Sequence[Holding]) -> None:
+        if self._last.get(host) == holdings:
+            return
+        if len(self._groups) > MAX_GROUPS:  # the next heartbeats list what still runs
+            self._last, self._groups = {}, {}
+        self._last[host] = holdings
+        for each in (it for it in holdings if not it.closed or it.group.endswith(EXITED)):
+            generations = self._groups.setdefault(
+                each.group.removesuffix(EXITED), defaultdict(Seen)
+            )
+            seen = generations[each.generation, each.epoch]
+            seen.entered.update(each.ranks)
+            if each.closed:
+                seen.exited.update(each.ranks)
+            elif not each.ended:
+                seen.working.update(each.ranks)
+            if len(generations) > 2:  # the store has the latest, or lacks it too
+                del generations[min(generations)]
+
+    def of(self, its: Membership) -> Seen:
+        """The agents of earlier releases name no epoch."""
+        seen = self._groups.get(its.group, {})
+        return seen.get((its.generation, its.epoch)) or seen.get((its.generation, "")) or Seen()
+
+    def contradict(self, its: Membership) -> bool:
+        """Whether some process has been in a later generation, or in another with this number."""
+        return any(
+            number > its.generation or (number == its.generation and epoch not in (its.epoch, ""))
+            for number, epoch in self._groups.get(its.group, ())
+        )
+
+    def confirm(self, its: Membership) -> bool:
+        """Rule 3."""
+        is_working = self.of(its).working >= ranks_of(its.members)
+        return bool(its.members) and is_working and not self.contradict(its)
+
+
+def is_current(record: Record, whole: Record | None, epoch: str) -> bool:
+    """`whole` is the record of its launch. A subgroup that is new in this epoch is current."""
+    if record.epoch == epoch:
+        return True
+    made_in = parent_generation(record.membership)
+    if whole is None or made_in is None:
+        return False
+    return whole.epoch == epoch and made_in >= whole.current_since
+
+
+def confirmed(record: Record, epoch: str) -> Record:
+    """The record once it is current. The subgroups that its generation has made may not be."""
+    if record.epoch == epoch:
+        return record
+    generation = record.membership.generation - record.resumptions
+    return replace(record, epoch=epoch, current_since=generation + 1)
+
+
+def in_epoch(formed: Record, epoch: str) -> Record:
+    """The record of a generation that is formed now."""
+    if formed.resumed:
+        return confirmed(formed, epoch)
+    formed = replace(formed, membership=replace(formed.membership, epoch=epoch))
+    if formed.epoch == epoch:
+        return formed
+    generation = formed.membership.generation - formed.resumptions
+    return replace(formed, epoch=epoch, current_since=generation)
+
+
+def _places(record: Record) -> Places:
+    return tuple(member.ranks for member in record.membership.members)
+
+
+def _min_size(members: Sequence[Join]) -> int:
+    sizes = [join.min_size for join in members]
+    return max(sizes) if all(sizes) else 0
+
+
+def with_quorums(
+    record: Record, formed: Record, joins: Sequence[Join], ended: Set[int], seen: Seen
+) -> Record | Wait:
+    """Rules 1 and 2, for the generation that `decide` has formed from `record`.
+
+    `ended` are the ranks whose process has come, or is known to have ended.
+    """
+    old, members = record.membership, list(filter(record.has_member, joins))
+    if not members:
+        return formed
+    everybody = ranks_of(old.members)
+    hosts = {rank: member.host for member in old.members for rank in member.ranks}
+    # One that missed its admission asks from the generation before, and is the same process.
+    late = (j for j in joins if j.generation >= 0 and hosts.get(j.ranks[0]) == j.host)
+    own = [*members, *late]
+    stayed = ranks_of(join for join in own if join.ticket in formed.tickets)
+    entered = seen.entered | ranks_of(j for j in members if j.generation == old.generation)
+    has_stepped = any(join.progress.committed > old.committed_step for join in members)
+    unproven = () if has_stepped or entered >= everybody else record.unproven
+    if stayed == everybody == ranks_of(formed.membership.members):
+        return replace(formed, unproven=unproven)
+    able = (join for join in own if fits(join, join.ranks))  # the rest are about to raise
+    quorums = after_reform(unproven, _places(record), stayed, ended - ranks_of(able))
+    for each in reversed(quorums):
+        if not each.holds(_min_size(members)):
+            when = "" if each is quorums[-1] else " since its last step"
+            return Wait(
+                f"the group has lost {name_ranks(each.lost - each.ended)}{when}, which may be "
+                "alive, and fewer than half may go on only if min_size allows it"
+            )
+    return replace(formed, unproven=quorums)
+
+
+def objection(record: Record, joins: Sequence[Join], listings: Listings) -> Wait | None:
+    """Rules 4 and 5, for a record that is not current."""
+    old, members = record.membership, list(filter(record.has_member, joins))
+    if listings.contradict(old):
+        lack = "have no record of this group's latest generation"
+        return Wait(f"{_RESTARTED}, and {lack}: start a new launch")
+    if not members:
+        return None
+    seen = listings.of(old)
+    doubted = ranks_of(old.members) - ranks_of(members) - seen.working - seen.exited
+    # One that has outlived its agent, or cannot hold the state, can have been counted as ended.
+    agents = {member.host: member.incarnation for member in old.members}
+    orphans = ranks_of(j for j in members if agents.get(j.host, 0) not in (0, j.incarnation))
+    orphans |= ranks_of(j for j in members if not fits(j, j.ranks))
+    min_size = min((join.min_size for join in members if join.min_size), default=0)
+    if not may_have_gone_on(_places(record), doubted, seen.exited | orphans, min_size):
+        return None
+    return Wait(
+        f"{_RESTARTED}, and {name_ranks(doubted)} may have gone on alone before that: bring them "
+        "back, or start a new launch"
+    )
+
+
+def caught_up(record: Record, joins: Sequence[Join]) -> Record | None:
+    """Rule 5: the record of that generation. It has the same members, and is owed no verdict.
+
+    One on a subgroup's step may have been lost, so nobody may be asking for that. Every earlier
+    generation counts as a reform, so that the ranks' next number is one that they have never had.
+    """
+    old, generations = record.membership, {(join.generation, join.epoch) for join in joins}
+    everybody = set(range(record.launch_size))
+    if len(generations) != 1 or not everybody == ranks_of(joins) == ranks_of(old.members):
+        return None
+    for join in joins:
+        is_under_run = join.admit or join.spares or join.custody
+        if is_under_run or join.resuming or join.questions or join.launch != old.launch:
+            return None
+    generation, epoch = generations.pop()
+    if generation <= old.generation:
+        return None
+    membership = replace(old, generation=generation, epoch=epoch)
+    return replace(record, membership=membership, tickets=frozenset(), resumed=0, resumptions=0)
