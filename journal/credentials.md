@@ -29,6 +29,8 @@ A credential does not bind a job's name, because `connect(job=...)` is documente
 
 ## Taking it back
 
+This is how releases up to 0.6 did it. A [list of allowed grants](grants.md) has replaced it.
+
 | Option | Trouble |
 |---|---|
 | Credentials expire | A leak stays open until then, and a long job dies at the date |

@@ -14,3 +14,5 @@ looks like one. An empty store does not even know which hosts had agents. A test
 **Test.** `test_a_grant_waits_for_hosts_that_are_late`.
 
 **Cost.** Grants wait up to 4 s at a cluster's first start too. After a restore with half of the hosts down, older grants wait until those are back or drained.
+
+**Closed in 0.7** by the [list of allowed grants](../grants.md), which has no notes and waits for no dead host. `tests/control/test_grants.py` has the case.

@@ -19,3 +19,5 @@ But `test_an_empty_store_waits_for_as_many_hosts_as_the_lost_one_had_seen` faile
 
 **Why no count serves both.** The hosts that are heard fell silent before the other's first agent started. So they remember the same whether or not it ever did, and the lost store knows nothing.
 The controllers must wait for every host that may never have had an agent, or for none of them. The third case is expected to fail.
+
+**Closed in 0.7** by the [list of allowed grants](../grants.md), which has no notes and waits for no dead host. `tests/control/test_grants.py` has the case.

@@ -11,3 +11,5 @@ A model suspected it from reading. Another showed it on a real controller, with 
 **Still open** if room has been made before that start. The failed note then leaves no trace outside the store, which is rolled back, and the silent host. Waiting at every start would close it, but one dead host would then keep all grants out after a plain restart. Space that is set aside for notes would not help on a file system that copies on write. Neither was built.
 
 **Test.** `test_so_it_does_if_the_clusters_folder_is_full`. Its case in which the folder is full only at the `revoke` is expected to fail.
+
+**Closed in 0.7** by the [list of allowed grants](../grants.md), which has no notes and waits for no dead host. `tests/control/test_grants.py` has the case.

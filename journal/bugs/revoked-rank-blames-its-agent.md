@@ -8,3 +8,5 @@ The rank raised `OutcomeUnknown`, and said that its agent had died. The agent li
 **Not fixed.** The agent could send the reason as its last words. But a client takes those for a restart when it decides how to end, so that changes more than the words. It was not tried.
 
 **Test.** `test_a_rank_that_waits_for_a_verdict_is_told_of_its_revocation` is expected to fail. It pauses the root before the other rank starts a barrier, so the revocation is sure to arrive between that rank's vote and the verdict.
+
+**Closed in 0.7.** An agent that drops a member for any refusal sends the reason as its last words. The test passes.

@@ -36,3 +36,5 @@ which `test_a_plain_restart_waits_for_no_dead_host` now forbids.
 The store, the folder, and every other host's memory are the same in both, and the grant's holder sends the same request. So the controllers admit it in both or in neither.
 In general, the hosts that `revoke` must reach have to overlap those that a start must hear. If a start may do with any one host, `revoke` needs them all, and one dead host would stop it.
 Majorities on both sides would stop `revoke`, and every grant after a restart, whenever most agents are down. That case stays expected to fail.
+
+**Closed in 0.7** by the [list of allowed grants](../grants.md), which has no notes and waits for no dead host. `tests/control/test_grants.py` has the case.

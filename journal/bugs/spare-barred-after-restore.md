@@ -15,3 +15,5 @@ The first test is now `test_a_good_spare_does_not_wait`, which is expected to fa
 
 **Given up.** Let the silent host know of this spare's revocation in one history, and not in another. The store, the folder, the grant and every message are the same in both.
 So a rule that admits the good spare admits the revoked one. A new grant, or a drain, is the operator's word on which it is.
+
+**Closed in 0.7** by the [list of allowed grants](../grants.md), which has no notes and waits for no dead host. `tests/control/test_grants.py` has the case.

@@ -9,3 +9,5 @@ Found by a tester, a model that had written none of the code. It came with [an e
 **Open.** No fix was tried. Undoing the earlier fix would serve a revoked grant once a new host starts, which is worse.
 
 **Test.** `test_a_host_that_has_lost_its_cache_too_keeps_no_good_grant_out` in `tests/control/test_lost_revocations.py` is expected to fail.
+
+**Closed in 0.7** by the [list of allowed grants](../grants.md), which has no notes and waits for no dead host. `tests/control/test_grants.py` has the case.

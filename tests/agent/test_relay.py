@@ -13,6 +13,7 @@ import uvloop
 from benchmarks.clusters import leaf_spine
 from benchmarks.service import LocalService
 from tests.agent.test_errands import until
+from tests.control.granting import grant
 from timeweave.agent import line as lines
 from timeweave.agent import relay as relays
 from timeweave.agent.door import Door
@@ -21,8 +22,8 @@ from timeweave.agent.sockets import accept_forever
 from timeweave.client import asking
 from timeweave.client.environment import identify
 from timeweave.errors import InputError, Unavailable
-from timeweave.remote.admin import Revoke
 from timeweave.remote.connection import Controllers, Refused, read_answer
+from timeweave.remote.grants import Revoke
 from timeweave.remote.line import LINE_PATH, MAX_JOIN_BYTES, Ask, Frame, Frames, Kind
 from timeweave.remote.rendezvous import PATH, Join, Presence, PresenceAnswer
 
@@ -137,7 +138,7 @@ def test_a_grant_opens_only_its_own_groups_and_only_until_the_leader_has_revoked
     service, tmp_path
 ):
     async def run():
-        ann = service.state.grant("ann", tmp_path / "ann")
+        ann = grant(service.state, "ann", tmp_path / "ann")
         with Agent(service.state).wake() as agent:
             assert (await agent.ask(join("[ann]first"), ann)).membership
             with pytest.raises(InputError, match="only to its own launches"):
@@ -149,7 +150,7 @@ def test_a_grant_opens_only_its_own_groups_and_only_until_the_leader_has_revoked
 
     uvloop.run(run())
     with pytest.raises(Refused, match="may launch and look"):
-        Controllers(service.state.grant("bob", tmp_path / "bob")).call("GET", LINE_PATH)
+        Controllers(grant(service.state, "bob", tmp_path / "bob")).call("GET", LINE_PATH)
 
 
 def test_a_rank_goes_on_alone_and_its_agent_drops_the_request_when_it_wakes(service, monkeypatch):

@@ -34,8 +34,8 @@ def test_an_agent_with_nothing_to_tell_still_shows_that_it_kept_its_cache(tmp_pa
 
 
 def test_a_file_with_any_bit_flipped_counts_as_lost(tmp_path):
-    save(file := tmp_path / "witness", revoked=("tag", {"bob": 1 << 62}))
-    assert recalled(file).revoked == {"bob": 1 << 62}
+    save(file := tmp_path / "witness")
+    assert recalled(file).mark == MARK
     sound = file.read_bytes()
     for bit in range(8 * len(sound)):
         file.write_bytes((int.from_bytes(sound) ^ 1 << bit).to_bytes(len(sound)))
@@ -43,8 +43,8 @@ def test_a_file_with_any_bit_flipped_counts_as_lost(tmp_path):
 
 
 def test_a_cache_that_was_put_back_from_a_copy_vouches_for_nothing(tmp_path):
-    save(file := tmp_path / "cache/witness", revoked=("tag", {"bob": 1 << 62}))
+    save(file := tmp_path / "cache/witness")
     backup, written_ns = shutil.copytree(file.parent, tmp_path / "backup"), file.stat().st_ctime_ns
     while file.stat().st_ctime_ns == written_ns:  # the kernel's clock for files is coarse
         shutil.copytree(backup, file.parent, dirs_exist_ok=True)
-    assert recalled(file) == testimony.Testimony(revoked={"bob": 1 << 62})
+    assert recalled(file) == testimony.Testimony()

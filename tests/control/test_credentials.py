@@ -1,13 +1,12 @@
 """A launch needs no secret, and its credential opens nothing but its own groups."""
 
-import hmac
 import sys
 
 import pytest
 from click.testing import CliRunner
 
 from benchmarks.clusters import leaf_spine
-from benchmarks.service import LocalService
+from tests.control.granting import command, grant
 from timeweave.agent import ipc
 from timeweave.cli import main
 from timeweave.client.agent_socket import AgentSocket
@@ -15,7 +14,7 @@ from timeweave.control.api.endpoints import ENDPOINTS
 from timeweave.errors import CollectiveError, InputError
 from timeweave.model.membership import Member, Membership
 from timeweave.remote.connection import Controllers, Refused
-from timeweave.remote.credentials import foreign, group_prefix
+from timeweave.remote.credentials import foreign, grant_in, group_prefix, named_in
 from timeweave.remote.rendezvous import PATH, Answer, Join
 from timeweave.remote.statedir import StateDir
 from timeweave.testbed import api
@@ -38,20 +37,19 @@ def status_of(state, method, path, body=None):
 
 def test_a_granted_folder_holds_nothing_of_the_administrators(tmp_path):
     state, folder = StateDir.create(tmp_path / "state", ["a.test:7400"], tls=True), tmp_path / "ann"
-    words = ["grant", "ann", "-o", folder, "--dir", state.path]
-    assert CliRunner().invoke(main, words).exit_code == 0
+    state.write_granted(state.new_token("ann", folder), folder)
     held = b"".join(file.read_bytes() for file in folder.iterdir() if file.is_file())
     for name in ("secret", "api-token", "metrics-token", "key.pem"):
         assert (state.path / name).read_bytes().strip() not in held
-    assert "not empty" in CliRunner().invoke(main, words).output
+    assert "not empty" in command(state, "grant", "ann", "-o", folder, fails=True)
     with pytest.raises(InputError, match="only a credential"):
-        StateDir(folder).grant("bob", tmp_path / "bob")
+        StateDir(folder).new_token("bob", tmp_path / "bob")
     with pytest.raises(InputError, match="letters, digits"):
-        state.grant("ann]x", tmp_path / "bob")
+        state.new_token("ann]x", tmp_path / "bob")
 
 
 def test_a_credential_may_look_but_changes_nothing(service, tmp_path):
-    granted = service.state.grant("ann", tmp_path / "ann")
+    granted = grant(service.state, "ann", tmp_path / "ann")
     assert CliRunner().invoke(main, ["status", "--dir", granted.path]).exit_code == 0
     changing = [it for it in ENDPOINTS if it.method != "GET" and it.path != PATH]
     assert {"/v1/topology", "/v1/drains", "/v1/schedules"} <= {it.path for it in changing}
@@ -65,7 +63,7 @@ def test_a_credential_joins_only_its_own_launches_and_cannot_be_renamed(service,
     def join(group):
         return Join("job", group, "ticket", service.hosts[0], 1, (0,), 1)
 
-    granted = service.state.grant("ann", tmp_path / "ann")
+    granted = grant(service.state, "ann", tmp_path / "ann")
     assert Controllers(granted).call("POST", PATH, join("[ann]job/1/0"), into=Answer).membership
     for group in ("[bob]job/1/0", "[anna]job/1/0", "job/1/0"):
         assert status_of(granted, "POST", PATH, join(group)) == 403
@@ -76,7 +74,7 @@ def test_a_credential_joins_only_its_own_launches_and_cannot_be_renamed(service,
 
 def test_two_launches_of_one_job_share_only_the_launches_that_their_programs_name(tmp_path):
     state = StateDir.create(tmp_path / "state", ["127.0.0.1:7400"])
-    one, two = (state.grant("job", tmp_path / launch, launch).owner for launch in "12")
+    one, two = (named_in(state.new_token("job", tmp_path / it, it)) for it in "12")
     assert not foreign(one, group_prefix(one, "1")) and foreign(two, group_prefix(one, "1"))
     assert group_prefix(two, "1") != group_prefix(one, "1")
     assert group_prefix(one, "named") == group_prefix(two, "named")
@@ -89,43 +87,33 @@ def test_a_launch_runs_on_a_credential_that_its_agent_keeps_out_of_other_groups(
     with api.up(leaf_spine(1, 2, 1, ranks=1), tmp_path / "state", shaped=False) as bed:
         assert bed.launch([sys.executable, "-c", RANK]).wait() == {0: 0, 1: 0}
         assert not any((bed.folder / "launches").iterdir())
-        agent = AgentSocket(StateDir(bed.folder).grant("ann", tmp_path / "ann"), "r0s0", 10)
+        agent = AgentSocket(grant(StateDir(bed.folder), "ann", tmp_path / "ann"), "r0s0", 10)
         members = (Member("r0s0", agent.incarnation, (0,)),)
         agent.send(ipc.Attach(Membership("job", "[bob]job/1/0", 0, members), (0,)))
         assert "only to its own launches" in agent.receive(10).reason
         agent.close()
 
 
-def test_a_revocation_voids_a_names_grants_so_far_and_no_others(tmp_path):
+def test_a_revocation_voids_a_names_grants_so_far_and_no_others(service, tmp_path):
     def works(state):
         return CliRunner().invoke(main, ["status", "--dir", state.path]).exit_code == 0
 
-    with LocalService(tmp_path, leaf_spine(1, 2, 1), "--workers=1") as service:
-        state = service.state
-        ann, bob = (state.grant(name, tmp_path / name) for name in ("ann", "bob"))
-        launch = state.grant("ann", tmp_path / "launch", "1")
-        undated = state.grant("ann", tmp_path / "undated")  # as release 0.2 wrote it
-        signature = hmac.digest(state.key("launch"), b"ann", "sha256").hex()
-        file = undated.path / "credential"
-        file.write_text(file.read_text().replace(undated.token("api"), f"ann:{signature}"))
-        undated = StateDir(undated.path)
-        assert works(undated)
-        assert CliRunner().invoke(main, ["revoke", "ann", "--dir", state.path]).exit_code == 0
-        again = state.grant("ann", tmp_path / "again")
-        service.kill(0)
-        service.start(0)
-        service.wait_until_ready()
-        assert list(map(works, [ann, launch, undated, bob, again])) == [False] * 3 + [True] * 2
-        assert service.status().revoked == ["ann"]
-        file = ann.path / "credential"
-        file.write_text(file.read_text().replace("ann:", "ann:9"))
-        assert status_of(StateDir(ann.path), "GET", "/v1/status") == 401
+    state = service.state
+    cy, other, di = (grant(state, name[:2], tmp_path / name) for name in ("cy", "cy2", "di"))
+    command(state, "revoke", "cy", "--hosts-down")
+    again = grant(state, "cy", tmp_path / "again")
+    unlisted = state.write_granted(state.new_token("di", tmp_path / "new"), tmp_path / "new")
+    assert list(map(works, [cy, other, unlisted, di, again])) == [False] * 3 + [True] * 2
+    assert "cy" in service.status().revoked
+    ids = [grant_in(each.token("api")) for each in (cy, again)]
+    (file := cy.path / "credential").write_text(file.read_text().replace(*ids))
+    assert status_of(StateDir(cy.path), "GET", "/v1/status") == 401
 
 
 @pytest.mark.cluster
 def test_a_revocation_ends_running_launches_and_agents_admit_no_more(tmp_path):
     with api.up(leaf_spine(1, 2, 1, ranks=1), tmp_path / "state", shaped=False) as bed:
-        ann = StateDir(bed.folder).grant("ann", tmp_path / "ann")
+        ann = grant(StateDir(bed.folder), "ann", tmp_path / "ann")
         agent = AgentSocket(ann, "r0s0", 10)
         assert CliRunner().invoke(main, ["revoke", "ann", "--dir", bed.folder]).exit_code == 0
         assert "has been revoked" in agent.receive(30).reason
@@ -140,7 +128,8 @@ def test_a_new_secret_replaces_every_key_but_not_from_a_granted_folder(tmp_path)
         return {file.name: file.read_bytes() for file in state.path.iterdir()}
 
     state = StateDir.create(tmp_path / "state", ["a.test:7400"], tls=True)
-    granted, before = state.grant("ann", tmp_path / "ann"), contents()
+    granted = state.write_granted(state.new_token("ann", tmp_path / "ann"), tmp_path / "ann")
+    before = contents()
     assert CliRunner().invoke(main, ["rekey", "--dir", state.path], input="n\n").exit_code == 1
     refusal = CliRunner().invoke(main, ["rekey", "--yes", "--dir", granted.path])
     assert "only a credential" in refusal.output and contents() == before

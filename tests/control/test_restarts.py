@@ -1,29 +1,23 @@
 """What controllers keep across restarts, restores, skewed clocks and rotten files."""
 
-import asyncio
 import json
 import shutil
 import time
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from click.testing import CliRunner
 
 from benchmarks.clusters import leaf_spine
 from benchmarks.service import LocalService
 from tests.control.conftest import ScriptedService
+from tests.control.granting import admits, command, grant
 from tests.control.test_operator import HOSTS, apply, fabric, settled
 from tests.waiting import eventually
-from timeweave.cli import main
 from timeweave.control.seed import Seed
 from timeweave.control.state import catalog
-from timeweave.control.state.revocations import remind_leader
 from timeweave.errors import Unavailable
 from timeweave.model.schedule_file import version_of
-from timeweave.remote import credentials
 from timeweave.remote.admin import Collect
 from timeweave.remote.connection import Controllers, Refused
 from timeweave.remote.statedir import StateDir
@@ -33,60 +27,10 @@ WHILE_PLANNING = {"timeout_s": 60, "despite": (Unavailable, Refused)}
 RELEASE_0_3 = Path(__file__).parents[1] / "fixtures/0.3.0"
 
 
-def command(state, *words):
-    result = CliRunner().invoke(main, [*map(str, words), "--dir", state.path])
-    assert result.exit_code == 0, result.output
-    return result.output
-
-
-def admits(granted, timeout_s=30):
-    try:
-        return Controllers(granted).call("GET", "/v1/jobs", timeout_s=timeout_s) is not None
-    except Refused as refusal:
-        assert "revoked" in str(refusal)
-        return False
-
-
-def copy_of(state, folder):
-    """The cluster's folder on another machine."""
-    shutil.copytree(state.path, folder, ignore=shutil.ignore_patterns("*.sock"))
-    settings = folder / "cluster.json"
-    settings.write_text(settings.read_text().replace('"sockets": true', '"sockets": false'))
-    return StateDir(folder)
-
-
 def rot(file):
     data = bytearray(file.read_bytes())
     data[len(data) // 2] ^= 1
     file.write_bytes(data)
-
-
-def test_a_revocation_parts_earlier_grants_from_later_ones_whatever_the_clocks(
-    service, tmp_path, monkeypatch
-):
-    elsewhere = copy_of(service.state, tmp_path / "state")
-
-    def grant(name, ahead_s):
-        with monkeypatch.context() as patch:
-            patch.setattr(credentials, "now_us", lambda: int((time.time() + ahead_s) * 1e6))
-            command(elsewhere, "grant", "skewed", "-o", tmp_path / name)
-        return StateDir(tmp_path / name)
-
-    for number in "12":
-        early = grant(f"early{number}", 86_000)
-        assert admits(early)
-        command(service.state, "revoke", "skewed")
-        assert not admits(early) and admits(grant(f"late{number}", -86_000))
-    assert not admits(StateDir(tmp_path / "late1"))
-
-
-def test_a_controller_tells_the_leader_of_the_revocations_in_its_own_folder(service, tmp_path):
-    granted = service.state.grant("noted", tmp_path / "granted")
-    elsewhere = copy_of(service.state, tmp_path / "state")
-    elsewhere.note_revocation("noted", credentials.next_revocation(0))
-    assert admits(granted)
-    asyncio.run(remind_leader(elsewhere, lambda: True))
-    assert not admits(granted)
 
 
 def test_versions_keep_their_order_under_a_leader_whose_clock_is_behind(tmp_path, monkeypatch):
@@ -142,43 +86,19 @@ def test_init_says_that_a_new_folder_voids_grants(tmp_path):
 
 
 @pytest.mark.cluster
-def test_a_backup_of_0_3_restores_with_its_revocations_and_with_later_ones(tmp_path):
+def test_a_backup_of_0_3_restores_and_grants_are_made_anew(tmp_path):
     expected = json.loads((RELEASE_0_3 / "expected.json").read_text())["backup"]
     service = LocalService(tmp_path, leaf_spine(4, 4, 2), "--workers=1", count=3)
     shutil.copy(RELEASE_0_3 / "state/secret", service.state.path)
     service.state = state = StateDir(service.state.path)
     service.call = Controllers(state).call
-    grants = {name: state.grant("any", tmp_path / name) for name in ("granted", "revoked")}
-    for name, granted in grants.items():
-        file = granted.path / "credential"
-        file.write_text(file.read_text().replace(granted.token("api"), expected[name]))
-    ann, bob = (StateDir(granted.path) for granted in grants.values())
-
-    for ann_is_admitted in (True, False):
-        for index in range(3):
-            shutil.rmtree(tmp_path / f"data-{index}", ignore_errors=True)
-        shutil.copytree(RELEASE_0_3 / "backup", tmp_path / "data-2")
-        with service:
-            assert service.schedule(expected["version"])
-            assert (admits(ann), admits(bob)) == (ann_is_admitted, False)
-            command(state, "revoke", "ann")
-
-
-@pytest.mark.cluster
-def test_after_a_restore_no_leader_admits_a_grant_that_any_controller_has_noted(tmp_path):
-    service = LocalService(tmp_path, leaf_spine(2, 2, 2), "--workers=1", count=3)
-    state, names = service.state, ("ann", "bob", "cy")
-    grants = [state.grant(name, tmp_path / name) for name in names]
-    folders = [copy_of(state, tmp_path / f"state-{name}") for name in names]
-    for name, folder in zip(names, folders, strict=True):
-        folder.note_revocation(name, credentials.next_revocation(0))
     shutil.copytree(RELEASE_0_3 / "backup", tmp_path / "data-2")
-    with ExitStack() as stack, ThreadPoolExecutor() as threads:
-        stack.push(service)
-        for index, service.state in enumerate(folders):
-            service.start(index)
-        first_answers = threads.map(lambda it: admits(it, timeout_s=300), grants)
-        assert list(first_answers) == [False] * 3
+    with service:
+        assert service.schedule(expected["version"])
+        assert admits(grant(state, "bob", tmp_path / "bob"))
+        for name in "granted", "revoked":
+            with pytest.raises(Refused, match=r"release 0\.7 must be made again"):
+                admits(state.write_granted(expected[name], tmp_path / name))
 
 
 def test_a_job_keeps_its_damaged_version_until_it_has_another(tmp_path):

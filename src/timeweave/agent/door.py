@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 
 from timeweave.agent.clients import BUSY_S, Connection
+from timeweave.agent.grants import HeldGrants
 from timeweave.agent.line import Line
 from timeweave.agent.presence import Reporter
 from timeweave.agent.relay import Relay
@@ -28,7 +29,6 @@ from timeweave.model.membership import Membership
 from timeweave.protocol.agree.limits import RETIRE_WAIT_S
 from timeweave.protocol.node import Node
 from timeweave.remote.connection import MAX_PAUSE_S, Refused, read_answer
-from timeweave.remote.credentials import revoked
 from timeweave.remote.quota import Quota
 from timeweave.remote.rendezvous import POLL_S, Join
 from timeweave.remote.statedir import AGENT_SOCKETS, StateDir
@@ -69,7 +69,8 @@ class Door:
         self.seats = Quota(int(SEATS_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0]))
         self.connections: set[Connection] = set()
         heirs = cache / f"clients-{state.key(f'clients of {host}').hex()[:16]}"
-        self.relay = Relay(line, self._granted_token)
+        self.grants = HeldGrants(line, host, self._end_revoked)
+        self.relay = Relay(line, self._granted_token, self.grants.allows)
         self._questions: set[asyncio.Task[None]] = set()  # the loop keeps no task alive
         self.reporter = Reporter(host, line, heirs, self.connections)
         self._interrupted_s = -inf
@@ -109,7 +110,7 @@ class Door:
         """A client has been told to resume."""
         self._interrupted_s = time.monotonic()
 
-    def end_revoked(self) -> None:
+    def _end_revoked(self) -> None:
         for connection in list(self.connections):
             connection.end_if_revoked()
 
@@ -137,7 +138,7 @@ class Door:
         """Empty for the administrator's."""
         if (owner := self.holder(secret)) is None:
             raise Refused("the secret is missing, or is not this cluster's", 401)
-        if refusal := revoked(secret, self.witness.revocations):
+        if refusal := self.grants.revocation(secret):
             raise Refused(refusal, 403)
         return owner and secret
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Collection, Coroutine
+from collections.abc import Awaitable, Callable, Collection, Coroutine
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -102,7 +102,7 @@ class Errands:
         self.on_locations: Callable[[Locations], None] = lambda newest: None
         self.obstacles: Callable[[], list[Obstacle]] = list
         self.holdings: Callable[[], list[Holding]] = list
-        self.on_revocations: Callable[[], None] = lambda: None
+        self.compare_grants: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         self._cluster: Cluster | None = None
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._reports: dict[str, dict[int, float]] = {}  # unsent, by wiring
@@ -326,10 +326,12 @@ class Errands:
             try:
                 answer = await self._send_heartbeat()
                 is_due = self._witness.hear(answer)
-                if answer.revoked:
-                    self.on_revocations()
+                if answer.compare_grants:
+                    self._keep_running("grants", self._compare_grants)
                 await self._catch_up(answer.cluster_revision, file=answer.file)
             except TimeweaveError as error:
+                if isinstance(error, Refused):  # a host that has left the topology keeps a list too
+                    self._keep_running("grants", self._compare_grants)
                 await self._pause(error)
                 await asyncio.sleep(HEARTBEAT_EVERY_S * isinstance(error, Refused))
             else:
@@ -340,6 +342,10 @@ class Errands:
                 for request in answer.traces:
                     self._keep_running(request.id, partial(self._upload_trace, request))
                 await (self._witness.until_saved() if is_due else self._line.until_next_heartbeat())
+
+    async def _compare_grants(self) -> None:
+        with contextlib.suppress(TimeweaveError):  # the next heartbeat's answer asks again
+            await self.compare_grants()
 
     async def _watch_for_stalls(self) -> None:
         """Only this agent can tell afterwards that it stood still, and not its links."""

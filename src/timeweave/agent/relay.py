@@ -60,9 +60,14 @@ _Key = tuple[str, _Sort]  # the first is a granted token
 
 
 class Relay:
-    def __init__(self, line: Line, granted_token: Callable[[str], str]) -> None:
-        """`granted_token` raises Refused for a secret that is not valid here."""
-        self._line, self._granted_token = line, granted_token
+    def __init__(
+        self, line: Line, granted_token: Callable[[str], str], allows: Callable[[str], bool] = bool
+    ) -> None:
+        """`granted_token` raises Refused for a secret that is not valid here.
+
+        `allows` says whether the agent's own list has a token's grant.
+        """
+        self._line, self._granted_token, self._allows = line, granted_token, allows
         self.callers: dict[_Caller, None] = {}
         self._gathered: dict[_Key, list[_Errand]] = {}
         self._held_until_s: dict[_Key, float] = {}
@@ -128,9 +133,8 @@ class Relay:
         is_first = key not in self._held_until_s
         hold_s = self._held_until_s.setdefault(key, loop.time() + POLL_S) - loop.time()
         try:
-            joins = Joins(
-                key[0], [each.request for each in batch], hold_s if hold_s > 0 else POLL_S
-            )
+            requests, hold_s = [each.request for each in batch], hold_s if hold_s > 0 else POLL_S
+            joins = Joins(key[0], requests, hold_s, self._allows(key[0]))
             timeout_s = max(each.timeout_s for each in batch)
             answer = await self._line.call(Kind.JOINS, joins, Replies, timeout_s)
             replies = [answer.distinct[place] for place in answer.places]

@@ -1,4 +1,4 @@
-"""Remembers revocations and generations on this host, where no restore of a controller reaches."""
+"""Remembers generations on this host, where no restore of a controller reaches."""
 
 from __future__ import annotations
 
@@ -12,7 +12,6 @@ from xxhash import xxh3_64_digest
 
 from timeweave.agent.threads import crew
 from timeweave.model.membership import Membership
-from timeweave.remote.credentials import Revocations, later_than
 from timeweave.remote.durable import make_folder, write_durably
 from timeweave.remote.rendezvous import family_of
 from timeweave.remote.telemetry import Heartbeat, HeartbeatAnswer
@@ -31,10 +30,6 @@ class Witness:
         self._tag = self._saved_tag = ""  # of the leader's revocations
         self._must_testify = True
         self._changed, self._saved = asyncio.Event(), asyncio.Event()
-
-    @property
-    def revocations(self) -> Revocations:
-        return self._known.revoked
 
     def note_entry(self, its: Membership) -> None:
         if its.generation > 0 and not family_of(its.group):
@@ -64,13 +59,7 @@ class Witness:
             if known.generations.get(group) == generation:
                 del known.generations[group]
                 self._changed.set()
-        if answer.revoked:
-            self._tag, listed = answer.revoked
-            self._must_testify |= bool(later_than(listed, known.revoked))
-            known.revoked |= later_than(known.revoked, listed)
-            self._saved.clear()
-            self._changed.set()
-        return self._must_testify or bool(answer.revoked)
+        return self._must_testify
 
     async def until_saved(self) -> None:
         if self._saved_tag != self._tag:

@@ -31,6 +31,7 @@ COMMANDS = {
     "init": ("controller", "Write the folder of addresses and secrets for a real cluster."),
     "grant": ("credentials", "Write a folder that lets somebody launch jobs, and nothing more."),
     "revoke": ("credentials", "Withdraw what was granted under a name, and end its launches."),
+    "grants": ("credentials", "List the allowed grants, or apply the file of them."),
     "rekey": ("credentials", "Give a cluster's folder a new secret and new certificates."),
     "controller": ("controller", "Run one controller."),
     "recover": ("recover", "Let the controllers go on without one that is lost for good."),

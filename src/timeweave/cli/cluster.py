@@ -125,6 +125,7 @@ def status(service: Service) -> None:
         "faster links": [_rate_of(k) for k in now.links if k.measured_gbps > k.file_gbps],
         **{f"agents on {_release(it)}": on for it, on in now.releases.items() if it != RELEASE},
         "revoked": now.revoked,
+        "grants that wait for `timeweave grants apply`": now.waiting_grants,
     }
     for title, names in listed.items():
         if names:

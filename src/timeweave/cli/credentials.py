@@ -1,69 +1,197 @@
-"""`timeweave grant`, `revoke` and `rekey`."""
+"""`timeweave grant`, `revoke`, `grants` and `rekey`."""
 
 from __future__ import annotations
 
 import contextlib
+import time
+from collections.abc import Iterable
 from pathlib import Path
 
 import click
+import msgspec
 
-from timeweave.cli.options import PATH, state_option
-from timeweave.cli.service import Service, on_service
-from timeweave.errors import TimeweaveError
-from timeweave.remote import admin
-from timeweave.remote.connection import Controllers, Refused
-from timeweave.remote.credentials import check_name, now_us
-from timeweave.remote.statedir import StateDir
+from timeweave.cli.options import FILE, PATH, state_option
+from timeweave.cli.service import Service, on_service, table
+from timeweave.errors import InputError, TimeweaveError, Unavailable
+from timeweave.model.hostlist import compress
+from timeweave.remote import grants as api
+from timeweave.remote import grants_file
+from timeweave.remote.credentials import check_name, grant_in, named_in
+from timeweave.remote.grants import APPLY, GrantsInfo
+from timeweave.remote.statedir import GRANTS_FILE, StateDir
+from timeweave.remote.telemetry import HEARTBEAT_EVERY_S, shorten
 
-ASK_FOR_S = 5.0  # outlasts a change of leader
+SPREAD_S = 1.5 * HEARTBEAT_EVERY_S  # in which every agent that is well takes a new list
+LOOK_S = 0.1
+
+file_option = click.option(
+    "--file", type=FILE, help=f"The file of grants.  [default: {GRANTS_FILE} in --dir]"
+)
+hosts_down_option = click.option(
+    "--hosts-down",
+    is_flag=True,
+    help="State that the silent hosts run no agent, not even a paused or cut-off one.",
+)
+
+
+def _spread(service: Service, info: GrantsInfo, hosts_down: bool = False) -> GrantsInfo:
+    """Wait for the running agents to take the list, but for the last ones only briefly."""
+    start_s = time.monotonic()
+    while info.awaited or not info.has_list:
+        limit_s = min(service.timeout_s, SPREAD_S) if info.confirmed else service.timeout_s
+        if time.monotonic() > start_s + limit_s:
+            break
+        time.sleep(LOOK_S)
+        info = service.call("GET", api.PATH, into=GrantsInfo)
+    if hosts_down and not info.confirmed:
+        info = service.call("POST", api.HOSTS_DOWN_PATH, into=GrantsInfo)
+    return info
+
+
+def _require_gone(info: GrantsInfo, revoked: Iterable[str], what: str) -> None:
+    if not info.has_list or not set(info.allowed).isdisjoint(revoked):
+        raise TimeweaveError(f"the controllers have started again meanwhile: run {APPLY}")
+    if not info.confirmed:
+        hosts = shorten(compress(info.unaware))
+        cause = f"more than half of the hosts have not heard ({hosts})" if hosts else ""
+        raise TimeweaveError(
+            f"the controllers now refuse {what}, but a restore could undo that: "
+            f"{cause or 'the cluster has no topology'}. Run this again once their agents answer, "
+            "or with --hosts-down if those agents have all ended"
+        )
+
+
+def _note_revoked(path: Path, identity: str, revoked: Iterable[str]) -> str:
+    """Returns why the file does not say so, if it does not."""
+    try:
+        with grants_file.editing(path, identity) as listed:
+            listed.revoke(revoked)
+    except OSError as error:
+        return f"cannot write {path}: {error.strerror}"
+    except InputError as error:
+        return str(error)
+    return ""
 
 
 @click.command()
 @click.argument("name")
 @click.option("-o", "--output", type=PATH, required=True, help="The folder to write.")
-@state_option
-def grant(name: str, output: Path, state_dir: Path) -> None:
+@file_option
+@on_service()
+def grant(service: Service, name: str, output: Path, file: Path | None) -> None:
     """Write a folder that lets its holder launch jobs and look at them, and nothing more.
 
     Launches can join each other only if their folders were granted under the same NAME.
     """
-    state = StateDir(state_dir)
-    state.key("launch")  # refuses a granted folder
-    check_name(name)
-    era = ""
-    with contextlib.closing(Controllers(state, outside=True)) as controllers:
-        try:
-            names = controllers.call("GET", "/v1/revocations", timeout_s=ASK_FOR_S)
-            with contextlib.suppress(Refused):  # by an earlier release
-                era = controllers.call("GET", "/v1/restore", timeout_s=ASK_FOR_S)["era"]
-        except TimeweaveError as error:
-            names = {}
-            click.echo(
-                f"If {name} was ever revoked from another folder, this grant is void, as the "
-                f"controllers could not be asked: {error}",
-                err=True,
-            )
-    granted = state.grant(name, output, revoked_up_to=names.get(name, 0), era=era)
-    click.echo(f"Wrote {granted.path}. Make {name} its owner, to use it as TIMEWEAVE_DIR.")
+    state, path = service.state, file or service.state.path / GRANTS_FILE
+    token = state.new_token(name, output)
+    try:
+        with grants_file.editing(path, state.identity) as listed:
+            listed.allowed.append(new := grant_in(token))
+    except OSError as error:
+        raise InputError(f"cannot write {path}: {error.strerror}. Choose a --file") from None
+    folder = state.write_granted(token, output).path
+    try:
+        # Only its own grant is sent, since this copy of the file may be an old one.
+        if listed.allowed != [new] or service.call("GET", api.PATH, into=GrantsInfo).has_list:
+            info = service.call("POST", api.PATH, api.Allow(new), into=GrantsInfo)
+        else:
+            info = service.call("PUT", api.PATH, api.Apply([new], listed.revoked), into=GrantsInfo)
+        if new not in _spread(service, info).allowed:
+            raise TimeweaveError("the controllers' list has changed meanwhile")
+    except TimeweaveError as error:
+        raise TimeweaveError(
+            f"wrote {folder} and listed it in {path}, but it works only after {APPLY}: {error}"
+        ) from None
+    text = f"Wrote {folder}. Make {name} its owner, to use it as TIMEWEAVE_DIR."
+    service.show({"name": name, "grant": new, "folder": str(folder)}, text)
 
 
 @click.command()
 @click.argument("name")
+@file_option
+@hosts_down_option
 @on_service()
-def revoke(service: Service, name: str) -> None:
+def revoke(service: Service, name: str, file: Path | None, hosts_down: bool) -> None:
     """Withdraw every folder that has been granted under NAME, and end its running launches.
 
-    A later grant under the same name works.
+    It succeeds once half of the hosts know, after which no restart or restore undoes it. A later
+    grant under the same name works.
     """
-    answer = service.call("POST", "/v1/revocations", admin.Revoke(name, now_us()))
-    is_noted = service.state.note_revocation(name, answer.pop("up_to", now_us()))
-    if not (answer.pop("copies", 0) or is_noted):
-        raise TimeweaveError(
-            f"{name} is revoked, but the restore of an earlier backup would undo that: no agent "
-            f"has saved it, and neither the leader's folder nor {service.state.path} took a note. "
-            "Run this again once an agent is running"
+    path, identity = file or service.state.path / GRANTS_FILE, service.state.identity
+    check_name(name)
+    listed = grants_file.GrantsFile(identity, [])
+    with contextlib.suppress(InputError):  # nothing about the file may hold up a revocation
+        listed = grants_file.read(path, identity)
+    own = [each for each in (*listed.allowed, *listed.revoked) if named_in(each) == name]
+    trouble = _note_revoked(path, identity, own) if own else ""
+    try:
+        request = api.Revoke(name, own)
+        info = service.call("POST", api.REVOCATIONS_PATH, request, into=GrantsInfo)
+    except Unavailable as error:
+        raise TimeweaveError(f"{name} is not known to be revoked: {error}") from None
+    revoked = [each for each in info.revoked if named_in(each) == name]
+    if own:
+        trouble = _note_revoked(path, identity, revoked)
+    if trouble or not own:
+        click.echo(
+            f"{trouble or f'{path} has no grant to {name}'}. Run this again with the --file that "
+            f"has, so that {APPLY} can never bring it back",
+            err=True,
         )
-    service.show(answer, f"revoked so far: every grant to {name}")
+    _require_gone(_spread(service, info, hosts_down), revoked, name)
+    service.show({"revoked": name, "grants": revoked}, f"revoked so far: every grant to {name}")
+
+
+@click.group()
+def grants() -> None:
+    """List the allowed grants, or give the controllers the file of them."""
+
+
+def _show(service: Service, info: GrantsInfo) -> None:
+    """Its JSON is also a file of grants."""
+    rows = [each.split(":") for each in info.allowed]
+    text = table(["name", "id"], rows) if rows else "no grant is allowed"
+    if not info.has_list:
+        text += f": the controllers have no list until most hosts' agents show one, or {APPLY}"
+    elif info.unaware:
+        text += f"\nnot yet known on: {shorten(compress(info.unaware))}"
+    service.show({"cluster": service.state.identity, **msgspec.structs.asdict(info)}, text)
+
+
+@grants.command("list")
+@on_service()
+def list_grants(service: Service) -> None:
+    """Show the grants that the controllers allow now."""
+    _show(service, service.call("GET", api.PATH, into=GrantsInfo))
+
+
+@grants.command()
+@click.argument("file", type=FILE, required=False)
+@click.option("--prune", is_flag=True, help="Revoke the grants that FILE does not mention.")
+@hosts_down_option
+@on_service()
+def apply(service: Service, file: Path | None, prune: bool, hosts_down: bool) -> None:
+    """Allow the grants in FILE, which by default is grants.json in --dir.
+
+    Run it after the controllers and half of the agents or more have all restarted together.
+    """
+    path, identity = file or service.state.path / GRANTS_FILE, service.state.identity
+    if not path.exists():
+        raise InputError(f"there is no {path}. `timeweave grant` makes it")
+    listed = grants_file.read(path, identity)
+    request = api.Apply(listed.allowed, listed.revoked, prune)
+    before = service.call("GET", api.PATH, into=GrantsInfo)
+    info = service.call("PUT", api.PATH, request, into=GrantsInfo)
+    if stale := [each for each in listed.allowed if each not in info.allowed]:
+        names = ", ".join(sorted(set(map(named_in, stale))))
+        trouble = _note_revoked(path, identity, stale)
+        click.echo(f"left out, as revoked: {shorten(names)}{trouble and '; ' + trouble}", err=True)
+    ended = set(before.allowed).difference(info.allowed)
+    info = _spread(service, info, hosts_down)
+    if ended or prune:
+        _require_gone(info, ended, "the grants that the file does not allow")
+    _show(service, info)
 
 
 @click.command()

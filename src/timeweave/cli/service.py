@@ -26,15 +26,8 @@ class Service:
     def __init__(self, state_dir: Path, as_json: bool, timeout_s: float) -> None:
         self.state, self._as_json = StateDir(state_dir), as_json
         self.controllers = Controllers(self.state, outside=True)
-        self._call: Call = functools.partial(self.controllers.call, timeout_s=timeout_s)
-        self._notes = {} if self.state.owner else self.state.revocations()
-
-    def call(self, *arguments: Any, **options: Any) -> Any:
-        """The leader first hears of this folder's revocations, which a restore may have undone."""
-        if notes := self._notes:
-            self._notes = {}
-            self._call("PUT", "/v1/revocations", notes)
-        return self._call(*arguments, **options)
+        self.call: Call = functools.partial(self.controllers.call, timeout_s=timeout_s)
+        self.timeout_s = timeout_s
 
     def show(self, answer: object, text: str) -> None:
         click.echo(msgspec.json.encode(answer).decode() if self._as_json else text)

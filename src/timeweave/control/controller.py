@@ -114,7 +114,6 @@ class Controller:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(catalog.keep_saving())
                 await leader.load(self._seed)
-                await leader.revocations.recall(catalog.store)
                 tasks.create_task(leader.planning.run())
                 tasks.create_task(leader.keep_house())
                 self.leader, self._trouble = leader, "it is shutting down"

@@ -27,11 +27,11 @@ from timeweave.control.state.address_space import addresses_for
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.changes import Change, Changes
 from timeweave.control.state.cluster import ClusterState
+from timeweave.control.state.grants import Grants
 from timeweave.control.state.job import limited_as
 from timeweave.control.state.migration import migrate_jobs
 from timeweave.control.state.records import Demand
 from timeweave.control.state.renaming import follow_cables
-from timeweave.control.state.revocations import Revocations
 from timeweave.control.state.twins import twins_of
 from timeweave.control.storage.files import Lost, name_of
 from timeweave.control.workers.pool import Pool
@@ -60,7 +60,8 @@ class Leader:
         """With no `state`, as in a simulation, it has no secret and so no grants."""
         self._index, self.catalog, self._pool = index, catalog, pool
         self.cluster = cluster = ClusterState(catalog)
-        self.changes, self.revocations = Changes(catalog), Revocations(cluster, state)
+        self.changes = Changes(catalog)
+        self.grants = Grants(catalog, cluster, state.identity if state else "")
         self.groups = groups = Groups(catalog, cluster)
         self.planning = planning = Planning(catalog, cluster, groups, pool, slices, solve_limit_s)
         self.jobs = Jobs(catalog, cluster, planning, pool)
@@ -72,7 +73,6 @@ class Leader:
             catalog.agents.keys,
             lambda: cluster.topology.hosts,
             lambda host: host in cluster.topology.index and host not in cluster.drained_hosts,
-            has_notes=not state or state.takes_notes(),
         )
         self.submits = Submits(catalog, cluster, planning, self.jobs, self.versions)
         self.choices = Choices(catalog, cluster, planning, self.jobs, self.versions)
@@ -101,7 +101,7 @@ class Leader:
                 ) from None
             await self.catalog.blobs.put(text)
             await self.cluster.load()
-        await self.revocations.load()
+        await self.grants.load()
         await self.witnesses.load()
         if not self.cluster.settings.wirings:
             self.cluster.change(**seed.settings)
@@ -116,6 +116,7 @@ class Leader:
             while True:
                 for _ in range(round(TRIM_EVERY_S / CONFIRM_EVERY_S)):
                     await asyncio.sleep(CONFIRM_EVERY_S)
+                    self.grants.review()
                     await self.catalog.settle()
                     await self.witnesses.refresh()
                     self.planning.assignments.replace_lost()
@@ -138,6 +139,7 @@ class Leader:
         recabling = Recabling(self.cluster.topology, topology)
         old_file = self.cluster.file if self.cluster.text else file
         self.cluster.replace_topology(topology, file, base)
+        self.grants.review()
         follow_cables(self.catalog, recabling, old_file, file)
         self.planning.pins.review()
         self.planning.poke()
@@ -218,7 +220,8 @@ class Leader:
             slowing_links=slowing,
             obstacles=self.telemetry.obstacles(cluster.heard_hosts()),
             releases=self.telemetry.releases(cluster.heard_hosts()),
-            revoked=sorted(self.revocations.names),
+            revoked=self.grants.revoked_names(),
+            waiting_grants=self.grants.waiting_names(),
             drained_nodes=list(cluster.settings.drained_nodes),
             spares=self.rendezvous.spares(),
             twins=self.twins([*(link.name for link in slow), *slowing]),

@@ -131,11 +131,6 @@ class Drain(msgspec.Struct, forbid_unknown_fields=True):
     undo: bool = False
 
 
-class Revoke(msgspec.Struct, forbid_unknown_fields=True):
-    name: str
-    now_us: int = 0  # only a leader of release 0.3 reads it
-
-
 class Drained(msgspec.Struct):
     hosts: list[str]
     links: list[str]
@@ -202,3 +197,4 @@ class Status(msgspec.Struct):
     drained_nodes: list[str] = []  # hosts and switches, even those that the topology lacks
     spares: dict[str, list[str]] = {}  # by job, the hosts that wait as spares
     twins: dict[str, list[str]] = {}  # by slow link, others of which one may be slow in its place
+    waiting_grants: list[str] = []  # names, while the controllers have no list of grants

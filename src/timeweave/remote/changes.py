@@ -14,7 +14,7 @@ STALE = 412  # the status of a try that did nothing, and may be sent again with 
 MAX_TIMEOUT_S = 86400.0
 
 # Groups' reports and meetings carry their own numbers, and heartbeats are too many.
-_CHANGES = re.compile(r"/v1/(agents$|drains|jobs/|links|revocations|schedules|topology)")
+_CHANGES = re.compile(r"/v1/(agents$|drains|grants|jobs/|links|revocations|schedules|topology)")
 _TRY = re.compile(r"(\w{1,32}):(\d{1,20}) (\w{1,32}) (\d{1,18}) (\d{1,5}\.\d{3})", re.ASCII)
 
 

@@ -1,44 +1,26 @@
 """Credentials for launching, which admit their holder to its own groups and to nothing else.
 
-A token is a name and the number of its grant, signed under the cluster's secret. So controllers and
-agents check it with no record but the list of revocations. The groups of its launches all begin
-with that name.
+A token is `NAME:ID-SIGNATURE`, signed under the cluster's secret. `NAME:ID` is its *grant*, which
+must also be in the controllers' list of allowed grants. The id is random, so a later grant to the
+same name revives no earlier one. The name is the holder's identity: it begins the names of its
+groups, and stays the same from one grant to the next.
 
-A revocation voids a name's grants up to a number, and a later grant takes the number after it. So a
-grant counts only if it knew of the name's last revocation, whatever any clock says.
-
-The name may be `NAME+LAUNCH`, for one launch of a launcher. That launch's groups are its alone.
-Launches that programs name themselves are NAME's, so that a relaunch finds the one before it.
+`timeweave launch` holds a stand-in cluster's secret, and gives its ranks a token for `NAME+LAUNCH`.
+That is no grant, and lasts as long as that cluster. That launch's groups are its alone. Launches
+that programs name themselves are NAME's, so that a relaunch finds the one before it.
 """
 
 from __future__ import annotations
 
 import hmac
 import re
-import time
-from collections.abc import Mapping
+import secrets
 
 from timeweave.errors import InputError
 
-Revocations = Mapping[str, int]  # by name: its grants up to this number
-
-_PAST_ALL_DATES = 1 << 62  # a grant that knows of no revocation is numbered by its date
 REVOKED = "has been revoked: ask for a new grant"
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
-
-
-def now_us() -> int:
-    return time.time_ns() // 1000
-
-
-def next_revocation(last: int) -> int:
-    """Past every grant so far. The date only keeps numbers growing if a restore has lost `last`."""
-    return max(last + 1, _PAST_ALL_DATES + now_us())
-
-
-def later_than(known: Revocations, noted: Revocations) -> dict[str, int]:
-    """Those of `noted` that void more than is known."""
-    return {name: number for name, number in noted.items() if number > known.get(name, 0)}
+GRANT = re.compile(rf"{NAME.pattern}:[0-9a-f]{{16}}")
 
 
 def check_name(name: str) -> None:
@@ -49,46 +31,38 @@ def check_name(name: str) -> None:
         )
 
 
-def sign(key: bytes, name: str, launch: str = "", revoked_up_to: int = 0, era: str = "") -> str:
-    """`era` is the controllers', if a restore makes older grants wait."""
+def check_grants(*grants: str) -> None:
+    for grant in grants:
+        if not GRANT.fullmatch(grant):
+            raise InputError(f"{grant[:100]!r} is not a grant: a name, a colon and 16 hex digits")
+
+
+def sign(key: bytes, name: str, launch: str = "") -> str:
+    """A new token. Without `launch`, it works only once its grant is allowed."""
     check_name(name)
-    number = max(now_us(), revoked_up_to + 1)
-    return _token(key, f"{name}+{launch}" if launch else name, f"{number}-{era and era + '.'}")
+    return _signed(key, f"{name}{launch and '+' + launch}:{secrets.token_hex(8)}")
 
 
-def _token(key: bytes, owner: str, number: str) -> str:
-    signed = f"{owner}:{number}" if number else owner
-    return f"{owner}:{number}{hmac.digest(key, signed.encode(), 'sha256').hex()}"
-
-
-def _number_in(token: str) -> str:
-    """With its dash, and any era with its dot. The tokens of release 0.2 have none."""
-    found = re.search(r":([0-9]{1,19}-(?:\w+\.)?)[^:]*\Z", token)
-    return found[1] if found else ""
-
-
-def era_in(token: str) -> str:
-    return _number_in(token).partition("-")[2][:-1]
+def _signed(key: bytes, claim: str) -> str:
+    return f"{claim}-{hmac.digest(key, claim.encode(), 'sha256').hex()}"
 
 
 def named_in(token: str) -> str:
-    """Whom a token claims to be for. The administrator's names nobody."""
+    """Whom a token or a grant claims to be for. The administrator's token names nobody."""
     return token.rpartition(":")[0]
+
+
+def grant_in(token: str) -> str:
+    """What the list must allow. Empty for the administrator, and for `timeweave launch`."""
+    owner = named_in(token)
+    return token.rsplit("-", 1)[0] if owner and "+" not in owner else ""
 
 
 def owner_of(key: bytes, token: str) -> str | None:
     """None unless this key signed the token."""
     if not (owner := named_in(token)) or ":" in owner or not token.isascii():
         return None
-    return owner if hmac.compare_digest(token, _token(key, owner, _number_in(token))) else None
-
-
-def revoked(token: str, revocations: Revocations) -> str:
-    """Why a token that the secret signed no longer counts, if so."""
-    name = named_in(token).partition("+")[0]
-    if name in revocations and int(_number_in(token).partition("-")[0] or 0) <= revocations[name]:
-        return f"the credential {name!r} {REVOKED}"
-    return ""
+    return owner if hmac.compare_digest(token, _signed(key, token.rpartition("-")[0])) else None
 
 
 def group_prefix(owner: str, launch: str) -> str:

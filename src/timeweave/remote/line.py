@@ -30,6 +30,7 @@ class Kind(IntEnum):
     PRESENCE = 2  # Presence, answered by PresenceAnswer
     JOINS = 3  # Joins, answered by Replies
     ASK = 4  # Ask, from a rank to its agent, answered by the status and body of its Reply
+    GRANTS = 5  # grants.Holding, answered by HoldingAnswer
 
 
 class Frame(NamedTuple):
@@ -56,6 +57,7 @@ class Joins(msgspec.Struct, array_like=True):
     token: str  # their credential, which the agent has verified. Empty for the administrator's
     requests: list[bytes]
     hold_s: float  # the longest that the leader should wait for news
+    is_allowed: bool = False  # by the agent's own list of grants
 
 
 class Reply(msgspec.Struct, array_like=True, frozen=True):

@@ -5,15 +5,13 @@ A *granted* folder has a credential in place of the secret. It serves for launch
 
 from __future__ import annotations
 
-import errno
 import hmac
 import ipaddress
 import os
-import re
 import secrets
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, suppress
-from functools import lru_cache, partial
+from functools import lru_cache
 from pathlib import Path
 from typing import Literal
 
@@ -21,12 +19,13 @@ import msgspec
 
 from timeweave.errors import InputError
 from timeweave.remote import credentials
-from timeweave.remote.durable import give_to_owner, make_folder, sync_folder, write_durably
+from timeweave.remote.durable import make_folder, sync_folder, write_durably
 
 MIN_SECRET_LENGTH = 32
 AGENT_SOCKETS = "agents"
-REVOCATIONS = "revocations"
+GRANTS_FILE = "grants.json"
 IDENTITIES = "identities"
+CREDENTIAL_FORMAT = 2
 
 
 class _Settings(msgspec.Struct):
@@ -39,6 +38,7 @@ class _Settings(msgspec.Struct):
 class _Credential(msgspec.Struct):
     token: str
     locator: bytes  # the key from which the names of agents' sockets are made
+    format: int = 1  # releases up to 0.6 wrote none
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -119,6 +119,7 @@ class StateDir:
         make_folder(Path(path))
         for name, data in files.items():
             write_durably(Path(path, name), data)
+        Path(path, GRANTS_FILE).unlink(missing_ok=True)  # an earlier secret's
         state = cls(path)
         for scope in ("api", "metrics"):  # for tools that cannot derive them, such as curl
             write_durably(Path(path, f"{scope}-token"), state.key(scope).hex().encode())
@@ -135,66 +136,16 @@ class StateDir:
             raise InputError(f"there is no controller {index}: this cluster has {count}, from 0")
         return split_address(self.controllers[index])
 
-    def revocations(self) -> dict[str, int]:
-        """Those that were made through this folder, by a command or by a controller."""
-        with suppress(OSError):
-            text = (self.path / REVOCATIONS).read_text(errors="replace")
-            name = credentials.NAME.pattern
-            lines = re.findall(rf"{self.identity} ({name}) ([0-9]{{1,19}})$", text, re.MULTILINE)
-            return dict(
-                sorted((name, int(number)) for name, number in lines if int(number) < 1 << 63)
-            )
-        return {}
-
-    def takes_notes(self) -> bool:
-        if (file := self.path / REVOCATIONS).exists():
-            return file.is_file() and os.access(file, os.W_OK) and not self._is_full()
-        return os.access(self.path, os.W_OK) and not self._is_full()
-
-    def _is_full(self) -> bool:
-        trial = self.path / f"trial-{secrets.token_hex(8)}"
-        try:
-            with open(trial, "xb") as file:
-                file.write(bytes(4096))  # too much to fit in an inode
-        except OSError as error:
-            return error.errno in (errno.ENOSPC, errno.EDQUOT)
-        finally:
-            with suppress(OSError):
-                trial.unlink()
-        return False
-
-    def note_revocation(self, name: str, number: int) -> bool:
-        """Returns whether it is on the disk. The folder may be read-only."""
-        file = self.path / REVOCATIONS
-        try:
-            with open(file, "a", opener=partial(os.open, mode=0o600)) as notes:
-                give_to_owner(notes.fileno(), self.path)
-                notes.write(f"{self.identity} {name} {number}\n")
-                notes.flush()
-                os.fsync(notes.fileno())
-            sync_folder(self.path)
-        except OSError:
-            return False
-        return True
-
-    def grant(
-        self,
-        name: str,
-        path: str | os.PathLike[str],
-        launch: str = "",
-        revoked_up_to: int = 0,
-        era: str = "",
-    ) -> StateDir:
-        """Write a folder whose holder may launch jobs, under this name.
-
-        `revoked_up_to` is what the controllers list for it, in case this folder has not noted that.
-        """
-        revoked_up_to = max(revoked_up_to, self.revocations().get(name, 0))
-        token = credentials.sign(self.key("launch"), name, launch, revoked_up_to, era)
-        credential = _Credential(token, self._locator)
-        folder = Path(path)
-        if folder.exists() and any(folder.iterdir()):
+    def new_token(self, name: str, path: str | os.PathLike[str], launch: str = "") -> str:
+        """For a granted folder at `path`. Raises InputError for a bad name, or a full folder."""
+        token = credentials.sign(self.key("grants"), name, launch)
+        if (folder := Path(path)).exists() and (not folder.is_dir() or any(folder.iterdir())):
             raise InputError(f"{folder} is not empty; choose another folder")
+        return token
+
+    def write_granted(self, token: str, path: str | os.PathLike[str]) -> StateDir:
+        """Write a folder whose holder may launch jobs, once the controllers allow its grant."""
+        credential, folder = _Credential(token, self._locator, CREDENTIAL_FORMAT), Path(path)
         make_folder(folder)
         for file in ("cluster.json", *["ca.pem"] * self.tls):
             write_durably(folder / file, (self.path / file).read_bytes())
@@ -221,7 +172,7 @@ class StateDir:
         """Whose token it is: a credential's name, "" for the administrator, or None for nobody."""
         if token.isascii() and hmac.compare_digest(token, self.token(purpose)):
             return ""
-        return credentials.owner_of(self.key("launch"), token)
+        return credentials.owner_of(self.key("grants"), token)
 
     @property
     def identity(self) -> str:
@@ -276,9 +227,15 @@ class StateDir:
         if not file.exists() or (self.path / "secret").exists():
             return None
         try:
-            return msgspec.json.decode(file.read_bytes(), type=_Credential)
+            credential = msgspec.json.decode(file.read_bytes(), type=_Credential)
         except msgspec.DecodeError as error:
             raise InputError(f"{file}: {error}") from None
+        if credential.format < CREDENTIAL_FORMAT:
+            raise InputError(
+                f"{self.path} was granted by release 0.6 or earlier, and no longer works: ask the "
+                "operator for a new one, from `timeweave grant NAME -o FOLDER`"
+            )
+        return credential
 
 
 @contextmanager

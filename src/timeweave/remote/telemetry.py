@@ -166,6 +166,7 @@ class HeartbeatAnswer(msgspec.Struct):
     mark: Mark | None = None  # once it has testified
     judged: dict[str, int] = {}  # the generations of its testimony, which it may now forget
     agents: int = 0  # with `mark`: how many hosts have had one
+    compare_grants: bool = False  # the agent should show which list of grants it holds
 
 
 class HostStep(msgspec.Struct):

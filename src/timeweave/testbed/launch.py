@@ -17,23 +17,21 @@ import subprocess
 import threading
 from collections.abc import Mapping, Sequence
 from concurrent.futures import Future
-from contextlib import closing, suppress
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from types import TracebackType
 from typing import IO, Any
 
-from timeweave.errors import InputError, TimeweaveError
+from timeweave.errors import InputError
 from timeweave.machine import allow_many_files, process_descriptor
 from timeweave.model.topology import BYTES_PER_S_PER_GBPS, Host
-from timeweave.remote.connection import Controllers
 from timeweave.remote.statedir import StateDir
 from timeweave.testbed import linux, messages
 from timeweave.testbed.messages import Description, Gone, Placement
 from timeweave.testbed.wires import PLAIN_INTERFACE
 
 Output = int | IO[Any] | None
-ASK_FOR_S = 1.0  # a launch does not need the controllers to start
 
 
 @dataclass(frozen=True)
@@ -168,8 +166,11 @@ class Launch:
         with self._channel.connection:
             try:
                 if self._is_served:
-                    state = _grant(StateDir(self._folder), f"job-{job[:12]}", granted, launch)
-                    self._environment["TIMEWEAVE_DIR"] = str(state.path)
+                    state = StateDir(self._folder)
+                    token = state.new_token(f"job-{job[:12]}", granted, launch)
+                    self._environment["TIMEWEAVE_DIR"] = str(
+                        state.write_granted(token, granted).path
+                    )
                 for process in self.processes:
                     self._start(process)
                 self._started.set_result(None)
@@ -240,11 +241,3 @@ class Launch:
         for process in self.processes:
             if process.host == host and self._codes.get(process.ranks[0]) == -signal.SIGKILL:
                 self._start(process, TIMEWEAVE_RESTARTED="1")
-
-
-def _grant(state: StateDir, name: str, path: Path, launch: str) -> StateDir:
-    """With the controllers' era, so that it does not pass for a grant from before a restore."""
-    era = ""
-    with suppress(TimeweaveError), closing(Controllers(state, outside=True)) as controllers:
-        era = controllers.call("GET", "/v1/restore", timeout_s=ASK_FOR_S)["era"]
-    return state.grant(name, path, launch, era=era)

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Coroutine, Sequence
+from collections.abc import Coroutine
 from functools import lru_cache
 
 import zstandard
@@ -11,8 +11,9 @@ import zstandard
 from timeweave.control.groups.requests import read_join
 from timeweave.control.leader import Leader
 from timeweave.errors import TimeweaveError
-from timeweave.remote.connection import Refused, refusal_of
-from timeweave.remote.credentials import era_in, named_in, revoked
+from timeweave.remote.connection import refusal_of
+from timeweave.remote.credentials import grant_in, named_in
+from timeweave.remote.grants import Holding, HoldingAnswer
 from timeweave.remote.line import OK, Joins, Replies, Reply
 from timeweave.remote.messages import Registration
 from timeweave.remote.telemetry import Heartbeat, HeartbeatAnswer
@@ -45,7 +46,7 @@ def hear_heartbeat(
     leader.rendezvous.note_holdings(agent.host, heartbeat.holdings)
     traces = leader.telemetry.hear(heartbeat)
     answer = HeartbeatAnswer(traces, leader.surveys.running, cluster.settings.revision)
-    answer.file = cluster.file
+    answer.file, answer.compare_grants = cluster.file, leader.grants.wants_word_from(agent)
     answer.unknown = leader.telemetry.memberships.ask(heartbeat.open_calls, leader.catalog.groups)
     if heartbeat.testimony:
         return _hear_testimony(leader, heartbeat, heartbeat.testimony, answer)
@@ -59,7 +60,6 @@ def hear_heartbeat(
 async def _hear_testimony(
     leader: Leader, heartbeat: Heartbeat, testimony: Testimony, answer: HeartbeatAnswer
 ) -> HeartbeatAnswer:
-    leader.revocations.merge(testimony.revoked)
     await leader.witnesses.judge(heartbeat.agent.host, testimony)
     answer.judged = testimony.generations
     _note_heard(leader, heartbeat, answer)
@@ -68,12 +68,9 @@ async def _hear_testimony(
 
 def _note_heard(leader: Leader, heartbeat: Heartbeat, answer: HeartbeatAnswer) -> bool:
     """Returns whether the catalog must settle before the answer is sent."""
-    revocations, answer.mark = leader.revocations, leader.witnesses.mark
+    answer.mark = leader.witnesses.mark
     answer.agents = leader.witnesses.agent_count
-    revocations.hear(heartbeat)
-    if heartbeat.revoked != revocations.tag:
-        answer.revoked = revocations.tag, dict(revocations.names)
-    return leader.witnesses.note_heard(heartbeat.agent.host, heartbeat.mark) or bool(answer.revoked)
+    return leader.witnesses.note_heard(heartbeat.agent.host, heartbeat.mark)
 
 
 async def _once_settled(leader: Leader, answer: HeartbeatAnswer) -> HeartbeatAnswer:
@@ -81,22 +78,21 @@ async def _once_settled(leader: Leader, answer: HeartbeatAnswer) -> HeartbeatAns
     return answer
 
 
-async def check_grant(leader: Leader, token: str, joins: Sequence[bytes] = ()) -> None:
-    """After a start the hosts are heard first, but not for ranks that their agents have let run."""
-    if not (owner := named_in(token)):
-        return
-    era = era_in(token)
-    if not leader.witnesses.can_judge(era) and not revoked(token, leader.revocations.names):
-        asking = (read_join(each, owner) for each in joins)
-        if not (joins and all(join.generation >= 0 for join in asking)):
-            await leader.witnesses.until_can_judge(era)
-    if refusal := revoked(token, leader.revocations.names):
-        raise Refused(refusal, 403)
+async def hear_holding(leader: Leader, holding: Holding) -> HoldingAnswer:
+    """Only down a line, which opens within a term: so what it shows was held in this term."""
+    answer = leader.grants.hear(holding)
+    if answer.grants:
+        await leader.catalog.settle()  # a deposed leader must not replace a later list
+    return answer
 
 
 async def hear_joins(leader: Leader, joins: Joins) -> Replies:
     """The agent has checked their credential, but may have yet to hear that it is revoked."""
-    await check_grant(leader, joins.token, joins.requests)
+    if grant := grant_in(joins.token):
+        asking = (read_join(each, named_in(grant)) for each in joins.requests)
+        await leader.grants.check(
+            grant, lambda: joins.is_allowed and all(join.generation >= 0 for join in asking)
+        )
     outcomes = await leader.rendezvous.join_all(joins.requests, named_in(joins.token), joins.hold_s)
     if not all(isinstance(each, bytes) for each in outcomes):
         await leader.catalog.settle()  # a deposed leader's refusal may be out of date

@@ -12,7 +12,7 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
-from timeweave.control.api.agents import check_grant, hear_heartbeat, watch
+from timeweave.control.api.agents import hear_heartbeat, watch
 from timeweave.control.api.why import explain
 from timeweave.control.groups.telemetry import MAX_UPLOAD_BYTES
 from timeweave.control.leader import Leader
@@ -23,7 +23,7 @@ from timeweave.model.documents import require
 from timeweave.model.limits import MAX_TEXT_BYTES
 from timeweave.model.membership import Membership
 from timeweave.model.topology_file import decode_topology
-from timeweave.remote import admin, messages, rendezvous, survey, telemetry
+from timeweave.remote import admin, grants, messages, rendezvous, survey, telemetry
 from timeweave.remote.changes import TICKET_PATH
 from timeweave.remote.connection import Refused
 from timeweave.remote.credentials import named_in
@@ -62,6 +62,11 @@ def endpoint(
 def token_of(request: web.Request) -> str:
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
     return token if scheme == "Bearer" and token.isascii() else ""
+
+
+def name_of(request: web.Request) -> str:
+    """Who sent it: the name of its grant, which has been checked, or "" for the administrator."""
+    return named_in(token_of(request))
 
 
 async def _read(request: web.Request, limit_bytes: int = MAX_BODY_BYTES) -> bytes:
@@ -174,9 +179,7 @@ async def get_topology(leader: Leader, request: web.Request) -> object:
 @endpoint("POST", rendezvous.PATH, settles=False, for_launches=True)
 async def join_group(leader: Leader, request: web.Request) -> object:
     """From a rank whose agent is gone or silent. All others ask through its line."""
-    owner = named_in(token_of(request))
-    body = await _read(request)
-    await check_grant(leader, token_of(request), [body])
+    body, owner = await _read(request), name_of(request)
     return msgspec.Raw(await leader.rendezvous.join(body, owner, request.task))
 
 
@@ -238,32 +241,41 @@ async def drain(leader: Leader, request: web.Request) -> object:
     return CHANGE.get().once(f"the drain of {body.target!r}", lambda: leader.drain(body))
 
 
-@endpoint("GET", "/v1/revocations")
-async def list_revocations(leader: Leader, request: web.Request) -> object:
-    return leader.revocations.names
+async def _change_grants(leader: Leader, change: Callable[[], None]) -> object:
+    """A further try changes nothing, and tells how the list stands now."""
+    await leader.grants.until_heard()
+    if CHANGE.get().outcome is None:
+        CHANGE.get().once("the grants", change)
+    return leader.grants.info()
 
 
-@endpoint("GET", "/v1/restore")
-async def show_restore(leader: Leader, request: web.Request) -> object:
-    return {"era": leader.witnesses.restored_era}
+@endpoint("GET", grants.PATH)
+async def list_grants(leader: Leader, request: web.Request) -> object:
+    await leader.grants.until_heard()
+    return leader.grants.info()
 
 
-@endpoint("PUT", "/v1/revocations")
-async def merge_revocations(leader: Leader, request: web.Request) -> object:
-    """It only ever adds, so it may come at any time."""
-    leader.revocations.merge(await _body(request, dict[str, int]))
-    return {}
+@endpoint("POST", grants.PATH, resumes=True)
+async def allow_grant(leader: Leader, request: web.Request) -> object:
+    body = await _body(request, grants.Allow)
+    return await _change_grants(leader, lambda: leader.grants.allow(body.grant))
 
 
-@endpoint("POST", "/v1/revocations", resumes=True)
+@endpoint("PUT", grants.PATH, resumes=True)
+async def apply_grants(leader: Leader, request: web.Request) -> object:
+    body = await _body(request, grants.Apply)
+    return await _change_grants(leader, lambda: leader.grants.apply(body))
+
+
+@endpoint("POST", grants.REVOCATIONS_PATH, resumes=True)
 async def revoke(leader: Leader, request: web.Request) -> object:
-    name, revocations = (await _body(request, admin.Revoke)).name, leader.revocations
-    if (change := CHANGE.get()).outcome is None:
-        answer = change.once("", lambda: {"revoked": name, "up_to": revocations.revoke(name)})
-    else:
-        answer = msgspec.json.decode(change.outcome)
-    await leader.catalog.settle()
-    return answer | {"copies": await revocations.spread(name)}
+    body = await _body(request, grants.Revoke)
+    return await _change_grants(leader, lambda: leader.grants.revoke(body))
+
+
+@endpoint("POST", grants.HOSTS_DOWN_PATH, resumes=True)
+async def note_hosts_down(leader: Leader, request: web.Request) -> object:
+    return await _change_grants(leader, leader.grants.note_silent_hosts_down)
 
 
 @endpoint("GET", "/v1/jobs", for_launches=True)
