@@ -23,7 +23,6 @@ from timeweave.agent.presence import Reporter
 from timeweave.agent.relay import Relay
 from timeweave.agent.sockets import accept_forever
 from timeweave.agent.sounding import Soundings
-from timeweave.agent.witness import Witness
 from timeweave.errors import InputError, TimeweaveError, Unavailable
 from timeweave.model.membership import Membership
 from timeweave.protocol.agree.limits import RETIRE_WAIT_S
@@ -65,7 +64,6 @@ class Door:
     def __init__(self, state: StateDir, host: str, cache: Path, line: Line) -> None:
         self._host = host
         self.holder = partial(state.holder, "ipc")
-        self.witness = Witness(cache / f"witness-{state.key(f'witness {host}').hex()[:16]}")
         self.seats = Quota(int(SEATS_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0]))
         self.connections: set[Connection] = set()
         heirs = cache / f"clients-{state.key(f'clients of {host}').hex()[:16]}"

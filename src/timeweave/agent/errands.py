@@ -18,7 +18,6 @@ from timeweave.agent.line import Line
 from timeweave.agent.packet_loss import PacketLoss
 from timeweave.agent.surveyor import Surveyor
 from timeweave.agent.threads import crew
-from timeweave.agent.witness import Witness
 from timeweave.errors import TimeweaveError
 from timeweave.model.membership import Membership
 from timeweave.protocol.fabric import Fabric
@@ -88,14 +87,7 @@ async def _despite_shortage(errand: Callable[[], Coroutine[None, None, None]]) -
 class Errands:
     node: Node
 
-    def __init__(
-        self,
-        controllers: Controllers,
-        line: Line,
-        registration: Registration,
-        witness: Witness | None = None,
-    ) -> None:
-        self._witness = witness or Witness()
+    def __init__(self, controllers: Controllers, line: Line, registration: Registration) -> None:
         self._controllers, self._registration = controllers, registration
         self._line, self._stopping = line, False
         self.directory = Directory(registration.port)
@@ -137,7 +129,6 @@ class Errands:
     def start(self, node: Node) -> None:
         self.node = node
         self._keep_running("heartbeat", self._beat)
-        self._keep_running("witness", self._witness.keep_saving)
         self._keep_running("stalls", self._watch_for_stalls)
 
     async def take_leave(self) -> None:
@@ -308,12 +299,11 @@ class Errands:
         calls = open_calls(self.node.groups.values(), now_s)
         groups = (group.context.roster.membership.group for group in self.node.groups.values())
         launches = sorted(set(map(launch_name, groups)))
-        details = self.obstacles(), RELEASE, "", calls, self._stopping, launches
+        details = self.obstacles(), RELEASE, calls, self._stopping, launches
         counters = site.recent.report(now_s)
         counters.lost_share = self._packet_loss.take()
         beat = Heartbeat(self._registration, counters, now_s, *details, self.holdings())
         beat.boot = boot_id()
-        self._witness.fill_in(beat)
         try:
             return await self._line.call(Kind.HEARTBEAT, beat, HeartbeatAnswer, CALL_TIMEOUT_S)
         except (TimeweaveError, asyncio.CancelledError) as error:
@@ -325,7 +315,6 @@ class Errands:
         while True:
             try:
                 answer = await self._send_heartbeat()
-                is_due = self._witness.hear(answer)
                 if answer.compare_grants:
                     self._keep_running("grants", self._compare_grants)
                 await self._catch_up(answer.cluster_revision, file=answer.file)
@@ -341,7 +330,7 @@ class Errands:
                     self._keep_running("members", partial(self._tell_members, answer.unknown))
                 for request in answer.traces:
                     self._keep_running(request.id, partial(self._upload_trace, request))
-                await (self._witness.until_saved() if is_due else self._line.until_next_heartbeat())
+                await self._line.until_next_heartbeat()
 
     async def _compare_grants(self) -> None:
         with contextlib.suppress(TimeweaveError):  # the next heartbeat's answer asks again

@@ -13,7 +13,6 @@ from timeweave.control.groups.rendezvous import Rendezvous
 from timeweave.control.groups.running import Groups
 from timeweave.control.groups.surveys import Surveys
 from timeweave.control.groups.telemetry import Telemetry
-from timeweave.control.groups.witnesses import Witnesses
 from timeweave.control.planning.choices import Choices
 from timeweave.control.planning.jobs import Jobs
 from timeweave.control.planning.loop import Planning
@@ -67,13 +66,6 @@ class Leader:
         self.jobs = Jobs(catalog, cluster, planning, pool)
         self.orders = Orders(cluster, groups, planning)
         self.versions = Versions(catalog, groups, planning)
-        self.witnesses = Witnesses(
-            catalog.store,
-            catalog.write,
-            catalog.agents.keys,
-            lambda: cluster.topology.hosts,
-            lambda host: host in cluster.topology.index and host not in cluster.drained_hosts,
-        )
         self.submits = Submits(catalog, cluster, planning, self.jobs, self.versions)
         self.choices = Choices(catalog, cluster, planning, self.jobs, self.versions)
         self.rendezvous = Rendezvous(
@@ -102,7 +94,6 @@ class Leader:
             await self.catalog.blobs.put(text)
             await self.cluster.load()
         await self.grants.load()
-        await self.witnesses.load()
         if not self.cluster.settings.wirings:
             self.cluster.change(**seed.settings)
             if seed.topology:
@@ -118,7 +109,6 @@ class Leader:
                     await asyncio.sleep(CONFIRM_EVERY_S)
                     self.grants.review()
                     await self.catalog.settle()
-                    await self.witnesses.refresh()
                     self.planning.assignments.replace_lost()
                 self.changes.forget_old()
                 await self.versions.trim()

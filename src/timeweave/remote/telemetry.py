@@ -11,7 +11,6 @@ from timeweave.model.membership import Membership
 from timeweave.remote.messages import Registration
 from timeweave.remote.obstacles import Obstacle
 from timeweave.remote.rendezvous import Holding, name_ranks
-from timeweave.remote.testimony import Mark, Testimony
 from timeweave.remote.usage import Usage
 
 HEARTBEAT_EVERY_S = 3.0
@@ -139,14 +138,10 @@ class Heartbeat(msgspec.Struct):
     now_s: float = 0.0  # on the clock of their times
     obstacles: list[Obstacle] = []
     release: str = ""
-    revoked: str = ""  # the tag of the revocations that it holds
     open_calls: list[OpenCall] = []
     stopping: bool = False  # in order, so the end of this connection is no death
     launches: list[str] = []  # that have a group on its host
     holdings: list[Holding] = []
-    mark: Mark | None = None  # the latest that it was given. Releases up to 0.5 remember none
-    testimony: Testimony | None = None  # at its start, when asked, or if it knows more revocations
-    saved: str = ""  # the tag of the revocations that are on its disk
     boot: str = ""  # its kernel's boot id. No process outlives a change of it
 
 
@@ -159,13 +154,8 @@ class HeartbeatAnswer(msgspec.Struct):
     traces: list[TraceRequest]
     survey: bool = False  # one is under way, and has orders to poll for
     cluster_revision: int = 0
-    revoked: tuple[str, dict[str, int]] | None = None  # a new tag, and its revocations
     file: str = ""  # as the cluster's
     unknown: list[Membership] = []  # of its open calls: POST these whole to /v1/groups/members
-    asks: bool = False  # for its testimony
-    mark: Mark | None = None  # once it has testified
-    judged: dict[str, int] = {}  # the generations of its testimony, which it may now forget
-    agents: int = 0  # with `mark`: how many hosts have had one
     compare_grants: bool = False  # the agent should show which list of grants it holds
 
 

@@ -17,7 +17,6 @@ from timeweave.remote.grants import Holding, HoldingAnswer
 from timeweave.remote.line import OK, Joins, Replies, Reply
 from timeweave.remote.messages import Registration
 from timeweave.remote.telemetry import Heartbeat, HeartbeatAnswer
-from timeweave.remote.testimony import Testimony
 
 KEPT_ANSWERS = 256  # compressed, for the other hosts that get the same one
 
@@ -48,29 +47,7 @@ def hear_heartbeat(
     answer = HeartbeatAnswer(traces, leader.surveys.running, cluster.settings.revision)
     answer.file, answer.compare_grants = cluster.file, leader.grants.wants_word_from(agent)
     answer.unknown = leader.telemetry.memberships.ask(heartbeat.open_calls, leader.catalog.groups)
-    if heartbeat.testimony:
-        return _hear_testimony(leader, heartbeat, heartbeat.testimony, answer)
-    if heartbeat.mark and not leader.witnesses.knows(heartbeat.mark):
-        answer.asks = True
-    else:
-        must_settle |= _note_heard(leader, heartbeat, answer)
     return _once_settled(leader, answer) if must_settle else answer
-
-
-async def _hear_testimony(
-    leader: Leader, heartbeat: Heartbeat, testimony: Testimony, answer: HeartbeatAnswer
-) -> HeartbeatAnswer:
-    await leader.witnesses.judge(heartbeat.agent.host, testimony)
-    answer.judged = testimony.generations
-    _note_heard(leader, heartbeat, answer)
-    return await _once_settled(leader, answer)
-
-
-def _note_heard(leader: Leader, heartbeat: Heartbeat, answer: HeartbeatAnswer) -> bool:
-    """Returns whether the catalog must settle before the answer is sent."""
-    answer.mark = leader.witnesses.mark
-    answer.agents = leader.witnesses.agent_count
-    return leader.witnesses.note_heard(heartbeat.agent.host, heartbeat.mark)
 
 
 async def _once_settled(leader: Leader, answer: HeartbeatAnswer) -> HeartbeatAnswer:

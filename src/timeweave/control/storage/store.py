@@ -25,7 +25,6 @@ BAR_KEY = "settings/"
 BLOB_PREFIX = "blobs/"
 EPOCH_KEY = "epoch"  # random, and new at every start of all controllers; see `groups.history`
 LEADER_KEY = "leader"  # the index of a controller, which is named the leader while it is ready
-NOTED_PREFIX = "noted/"  # by cluster: the revocations in all controllers' folders at a recovery
 MAX_COMMIT_BYTES = 1 << 20  # etcd takes 1.5 MiB a request; anything larger belongs in a blob
 MAX_COMMIT_KEYS = 1024
 ABSENT = 0  # the revision of a key that has no value
