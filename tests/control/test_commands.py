@@ -36,7 +36,9 @@ def test_a_matrix_goes_from_a_folder_to_a_published_file(service, tmp_path):
     folder = write(whole_cluster(service.topology, "all-to-all", matrix=matrix), tmp_path / "w")
     job = service.command("job", "submit", "experts", folder, "--weight", 2)
     assert job["fallback"] is False and job["weight"] == 2
-    assert service.command("job", "submit", "experts", folder) == job
+    assert service.command("job", "submit", "experts", folder) == job | {
+        "revision": job["revision"] + 1
+    }
     service.command("schedule", "get", job["version"], "-o", tmp_path / "plan")
     schedule, version = load_versioned(tmp_path / "plan")
     assert version == job["version"] and (schedule.workload.matrix == matrix).all()

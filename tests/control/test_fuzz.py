@@ -56,7 +56,7 @@ def valid_bodies(service, version):
             admin.JobRequest("all-to-all", hosts, (1, 1), matrix=bytes([0, 5, 7, 0]), weight=2),
             admin.JobRequest("all-to-all", hosts, (1, 1), 1024, experts=EXPERTS),
         ],
-        "/v1/schedules/rollback": [admin.Rollback(version, "job")],
+        "/v1/schedules/rollback": [admin.Rollback(version, "job"), admin.Rollback("", "job", 1)],
         "/v1/schedules/collect": [admin.Collect(["0" * 16], 1)],
         "/v1/surveys": [survey.Round("s", 1, 0.0, {"r0s0": survey.Look()}, last=True)],
         "/v1/surveys/poll": [survey.Poll("r0s0", ("s", 1), survey.Trouble("cause"))],

@@ -108,11 +108,11 @@ DISPATCH = {"collective": "dispatch", "experts": 64, "top_k": 2, "tokens": 64, "
 def test_every_host_of_a_submitted_job_is_kept(service, tmp_path, workload):
     apply(service, cabled("ab", "bc", "cd"))
     (tmp_path / "workload.json").write_text(json.dumps(workload | {"hosts": list("abcd")}))
-    version = service.command("job", "submit", "train", tmp_path)["version"]
+    number = service.command("job", "submit", "train", tmp_path)["revision"]
     for _ in range(2):
         with pytest.raises(Refused, match="has ranks on 'd'"):
             apply(service, cabled("ab", "bc"))
-        service.command("schedule", "rollback", version)
+        service.command("schedule", "rollback", "train", "--to", number)
 
 
 def test_a_group_that_asks_for_no_schedule_is_kept_whole(service):

@@ -152,7 +152,7 @@ def test_a_pin_follows_cables_that_only_their_rates_tell_apart(service):
     before = carried(service)
     apply(service, rated(50, 25))
     assert checked(service, version).pinned and carried(service) == before[::-1] != before
-    assert service.command("schedule", "rollback", version)["pin"] == version
+    assert service.command("schedule", "rollback", version)["pinned"]
     assert settled(service).pinned and carried(service) == before[::-1]
 
 

@@ -5,8 +5,6 @@ import numpy as np
 import pytest
 
 from tests.control.test_operator import HOSTS, SIZE, apply, cables, fabric, settled
-from tests.open_bugs import still_open
-from tests.simulation.job import require
 from tests.waiting import eventually
 from timeweave.cli.jobs import jobs_table
 from timeweave.control import leader
@@ -63,11 +61,13 @@ def test_a_pin_with_detours_outlasts_one_more_host(service):
 
 def test_a_job_returns_to_its_version_from_before_a_new_wiring(service):
     apply(service, fabric(spines=2))
-    version = service.submit("train", size=SIZE, hosts=HOSTS).version
+    first = service.submit("train", size=SIZE, hosts=HOSTS)
+    version = first.version
     apply(service, fabric(racks=3))
+    assert "--to" in service.command("schedule", "rollback", "train", fails=True)
     assert cables(service, settled(service).version) != cables(service, version)
     for _ in range(2):
-        job = service.command("schedule", "rollback", "train")
+        job = service.command("schedule", "rollback", "train", "--to", first.revision)
         assert job["pinned"] and cables(service, job["version"]) == cables(service, version)
     later = service.submit("train", size=2 * SIZE, hosts=HOSTS).version
     apply(service, fabric(spines=2))
@@ -111,10 +111,7 @@ def test_a_rollback_during_a_submit_goes_back_only_to_before_that(service):
         assert (job["version"], job["pending"]) == (present, False)
 
 
-@pytest.mark.parametrize(
-    "overlaps",
-    [False, pytest.param(True, marks=still_open("it is put down to the topology", "^it stays"))],
-)
+@pytest.mark.parametrize("overlaps", [False, True])
 def test_a_rollback_undoes_the_submit_after_a_drain_and_a_topology_that_changed_nothing(
     service, overlaps
 ):
@@ -130,9 +127,7 @@ def test_a_rollback_undoes_the_submit_after_a_drain_and_a_topology_that_changed_
         hold.unlink()
     assert bad != (now := settled(service).version) and (overlaps or now == drained)
     service.call("POST", "/v1/drains", Drain("s0", undo=True))
-    version = service.command("schedule", "rollback", "train")["version"]
-    require(version != bad, "it stays with the last submit")
-    assert version == good
+    assert service.command("schedule", "rollback", "train")["version"] == good
 
 
 def test_a_removed_jobs_version_does_not_reshape_another_on_its_hosts(service):
@@ -153,20 +148,19 @@ def test_a_rollback_is_refused_if_the_previous_version_has_been_collected(servic
     assert service.command("schedule", "rollback", "train", good)["pinned"]
 
 
-def test_the_leader_never_collects_that_by_itself_though_it_is_a_replan(service, monkeypatch):
+def test_the_leader_collects_replans_but_no_revisions_version(service, monkeypatch):
     apply(service, fabric())
-    service.submit("train", size=SIZE, hosts=HOSTS)
+    first = service.submit("train", size=SIZE, hosts=HOSTS)
     made = []
-    for racks in 3, 4, 5:
+    for racks in 3, 4:
         apply(service, fabric(racks=racks))
         made.append(settled(service).version)
     monkeypatch.setattr(versions, "KEPT_REPLANS", (0, 0))
     monkeypatch.setattr(leader, "TRIM_EVERY_S", 1.0)
     eventually(lambda: made[0] not in str(service.call("GET", "/v1/schedules")), timeout_s=60)
-    assert made[1] in str(service.call("GET", "/v1/schedules"))
-    assert settled(service).previous == made[1]
-    job = service.command("schedule", "rollback", "train")  # which carries it to a new version
-    assert job["pinned"] and job["version"] != made[2]
+    assert first.version not in service.command("schedule", "collect")["collected"]
+    job = service.command("schedule", "rollback", "train", "--to", first.revision)
+    assert job["pinned"] and job["version"] != made[1]
 
 
 def test_at_its_limit_the_leader_refuses_new_work_and_deletes_nothing(service, monkeypatch):

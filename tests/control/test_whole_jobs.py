@@ -46,6 +46,11 @@ def shown(service):
     return service.call("GET", "/v1/jobs/train", into=JobInfo)
 
 
+def return_to(service, job):
+    request = Rollback(job=job.name, to=job.revision)
+    return service.call("POST", "/v1/schedules/rollback", request, into=JobInfo)
+
+
 def versions_of(job):
     return {plan.version for plan in job.plans}
 
@@ -84,22 +89,21 @@ def test_a_rollback_returns_every_group(service, monkeypatch, later, joint_from)
     assert before <= stored(service)
 
 
-def test_the_version_that_a_submit_printed_stands_for_all_of_its_groups(service):
+def test_a_revision_has_all_of_its_submits_groups(service):
     plain, first = service.submit("train", size=16 * SIZE), submit(service, 1, 1, 1)
     submit(service, 2, 2)
     submit(service, 4)
     for job in (first, first, plain):
-        service.command("schedule", "rollback", job.version)
+        return_to(service, job)
         assert versions_of(service.settle()["train"]) == versions_of(job)
 
 
 def test_every_group_returns_to_before_a_new_topology_and_its_pin_outlasts_another(service):
-    submit(service, 1, 2, 3)
+    first = submit(service, 1, 2, 3)
     service.settle()
     apply(service, leaf_spine(4, 4, 3))
     replanned = versions_of(service.settle()["train"])
-    service.command("schedule", "rollback", "train")
-    job = shown(service)
+    job = return_to(service, first)
     assert sizes_of(job) == [1, 2, 3] and not versions_of(job) & replanned
     apply(service, leaf_spine(5, 4, 3))
     eventually(lambda: not versions_of(shown(service)) & versions_of(job), timeout_s=60)
@@ -112,7 +116,7 @@ def test_pins_that_are_slow_to_verify_keep_no_group_on_the_old_wiring(service, m
             await asyncio.sleep(0.05)
         return await carrying(*arguments)
 
-    service.command("schedule", "rollback", submit(service, 1, 2, 3).version)
+    return_to(service, submit(service, 1, 2, 3))
     pinned, is_slow = versions_of(shown(service)), True
     monkeypatch.setattr(pins, "carrying", slowly)
     monkeypatch.setattr(needs, "UNVERIFIED_PIN_S", 1.0)
@@ -138,8 +142,7 @@ def test_one_groups_schedule_replaces_only_that_group(service):
 
 def test_a_rollback_that_changes_only_idle_hosts_is_not_called_a_repeat(service):
     for count in 10, 12:
-        version = submit(service, 1, 1, hosts=tuple(service.hosts[:count])).version
-    service.command("schedule", "rollback", version)
+        submit(service, 1, 1, hosts=tuple(service.hosts[:count]))
     words = ["schedule", "rollback", "train", "--dir", service.state.path]
     said = [CliRunner().invoke(main, words).output for _ in range(2)]
     assert ["rolled back already" in it for it in said] == [False, True]
@@ -271,12 +274,8 @@ def test_commands_that_race_never_split_a_job_or_end_the_term(service, monkeypat
                     job = submit(service, *sizes, wait=bool(action), avoid_links=(cable,))
                     assert job.pending or sizes_of(job) == sizes
                 elif action < 5:
-                    back = Rollback(
-                        job.previous if action == 4 else draw.choice(job.history or [""])
-                    )
-                    service.call(
-                        "POST", "/v1/schedules/rollback" + "?previous" * (action - 3), back
-                    )
+                    number = None if action == 4 else draw.randint(first, max(first, job.revision))
+                    service.call("POST", "/v1/schedules/rollback", Rollback("", "train", number))
                 elif action == 5:
                     apply(service, leaf_spine(draw.randint(4, 5), 4, draw.randint(2, 3)))
                 elif action == 6:
@@ -296,7 +295,7 @@ def test_commands_that_race_never_split_a_job_or_end_the_term(service, monkeypat
     monkeypatch.setattr(batches, "JOINT_FROM_GROUPS", 4 if seed % 2 else 256)
     workloads, before = [[1, 1, 1, 1], [1, 2], [1, 2, 2, 2, 2], [4, 4, 4]], term()
     cable = service.topology.links[-1].tail, service.topology.links[-1].head, 0
-    submit(service, *workloads[0])
+    first = submit(service, *workloads[0]).revision
     with ThreadPoolExecutor(3) as threads:
         list(threads.map(operate, (random.Random(3 * seed + n) for n in range(3))))
     assert all(plan.version for plan in service.settle()["train"].plans) and term() == before
@@ -361,19 +360,6 @@ def test_a_job_that_only_runs_can_be_shown_and_pinned_on_a_drained_host(service)
         assert service.command("job", "show", name)["name"] == name
     service.command("drain", service.hosts[0])
     assert service.command("schedule", "rollback", "train", version)["pinned"]
-
-
-def test_a_version_never_comes_to_stand_for_other_groups(service):
-    version = submit(service, 1, 2, 3).version
-    file = service.call("GET", f"/v1/schedules/{version}", into=bytes)
-    submit(service, 4, 4)
-    service.call("POST", "/v1/schedules?job=train", file)
-    service.command("schedule", "rollback", "train", version)
-    assert sizes_of(shown(service)) == [1, 2, 3]
-    alone = [GroupRequest("all-to-all", (host,), size=SIZE) for host in service.hosts[:2]]
-    (shared,) = {service.submit("train", groups=tuple(alone[:n])).version for n in (2, 1)}
-    submit(service, 4, 4)
-    assert "different groups" in service.command("schedule", "rollback", shared, fails=True)
 
 
 def test_the_limits_of_a_file_for_the_first_group_are_not_the_jobs(service):

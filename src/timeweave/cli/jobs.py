@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
+from datetime import UTC, datetime
 from pathlib import Path
 from urllib.parse import quote
 
@@ -60,7 +61,7 @@ def jobs_table(jobs: Sequence[admin.JobInfo], alone: bool = False) -> str:
 
 @click.group()
 def job() -> None:
-    """Submit, reshape or remove a job."""
+    """Submit, reshape, inspect or remove a job."""
 
 
 @job.command()
@@ -100,6 +101,36 @@ def remove(service: Service, name: str) -> None:
     """Forget a submitted job. Its groups that still run go on, with plans of their own."""
     service.call("GET", _job_path(name))  # names a misspelt job; removal itself may be repeated
     service.show(service.call("DELETE", _job_path(name)), f"{name}: removed")
+
+
+@job.command()
+@click.argument("name")
+@on_service()
+def revisions(service: Service, name: str) -> None:
+    """List a job's submits, publishes and rollbacks, for `schedule rollback NAME --to N`."""
+    found = service.call("GET", f"{_job_path(name)}/revisions", into=list[admin.RevisionInfo])
+    headings = ["revision", "made (UTC)", "by", "version", "weight", "calls"]
+    rows = list(map(_revision_row, found))
+    service.show(found, table(headings, rows) if rows else "no revisions")
+
+
+def _revision_row(revision: admin.RevisionInfo) -> list[object]:
+    counts: Counter[str] = Counter()
+    for call in revision.plans:
+        size = "a matrix" if call.size is None else f"{call.size:,} bytes"
+        hosts = f"{call.ranks} ranks" if revision.plans[1:] else shorten(call.hosts)
+        counts[f"{call.collective} of {size} on {hosts}"] += call.copies
+    calls = [f"{count} x " * (count > 1) + call for call, count in counts.items()]
+    shown = "; ".join(calls[:3]) + f"; and {len(calls) - 3} more" * bool(calls[3:])
+    made = revision.made_at and datetime.fromtimestamp(revision.made_at, UTC)
+    return [
+        revision.number,
+        f"{made:%Y-%m-%d %H:%M:%S}" if made else "-",
+        revision.kind + f" to {revision.returned_to}" * bool(revision.returned_to),
+        revision.version,
+        f"{revision.weight:g}" if revision.weight else "-",
+        f"not whole, as {revision.gap}" if revision.gap else shown,
+    ]
 
 
 @job.command("list")

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from pathlib import Path
 from urllib.parse import quote
 
@@ -11,7 +12,6 @@ from timeweave.cli.options import FILE, PATH
 from timeweave.cli.service import PLANNING_TIMEOUT_S, Service, milliseconds, on_service, table
 from timeweave.errors import Unavailable
 from timeweave.remote import admin
-from timeweave.remote.connection import Refused
 
 
 @click.group()
@@ -69,33 +69,38 @@ def publish(service: Service, plan: Path, name: str) -> None:
 @schedule.command()
 @click.argument("target")
 @click.argument("version", required=False)
-@click.option("--job", "name", default="", help="Whose.  [default: the job that has had it]")
+@click.option("--to", type=int, metavar="N", help="The revision, from `job revisions`.")
+@click.option("--job", "name", default="", help="Whose VERSION.  [default: the job that had it]")
+@click.option("--alone", is_flag=True, help="Pin VERSION though its submit had other groups.")
 @on_service(PLANNING_TIMEOUT_S)
-def rollback(service: Service, target: str, version: str | None, name: str) -> None:
-    """Return a job to an earlier version.
+def rollback(
+    service: Service, target: str, version: str | None, to: int | None, name: str, alone: bool
+) -> None:
+    """Return the job TARGET to an earlier revision, or pin one stored schedule.
 
-    TARGET is that version; or a job, which returns to VERSION or else to its previous one: the
-    one from before the last submit, publish or `topology apply` that changed it. Repeating that
-    goes no further.
+    With no --to, it undoes the last submit, publish or rollback that changed the job. Repeating
+    that goes no further. To pin one schedule, name its VERSION, after the job or as the TARGET.
     """
+    from timeweave.model.documents import require
+
     jobs = {j.name: j for j in service.call("GET", "/v1/jobs", into=list[admin.JobInfo])}
-    query = ""
-    if version:
+    if not version and target not in jobs and re.fullmatch("[0-9a-f]{16}", target):
+        version = target
+    else:
+        require(name in ("", target), f"name one job, not {target!r} and {name!r}")
         name = target
-    elif target in jobs:
-        name, job, query = target, jobs[target], "?previous"
-        # A controller of release 0.3 names none.
-        if not (version := job.previous or "".join(job.history[-2:-1])):
-            raise Refused(f"the job {target!r} has no earlier version")
-    request, path = admin.Rollback(version or target, name), f"/v1/schedules/rollback{query}"
-    now = service.call("POST", path, request, into=admin.JobInfo)
-    if query and jobs[name].pin and _state_of(jobs[name]) == _state_of(now):
-        click.echo(f"{name} is rolled back already: name a version to go further", err=True)
+    request = admin.Rollback(version or "", name, to, alone)
+    now = service.call("POST", "/v1/schedules/rollback", request, into=admin.JobInfo)
+    had = jobs.get(name)
+    if (
+        not version
+        and to is None
+        and had
+        and had.returned_to == now.returned_to
+        and not had.pending
+    ):
+        click.echo(f"{name} is rolled back already: use --to to go further", err=True)
     service.show_job(now)
-
-
-def _state_of(job: admin.JobInfo) -> tuple[str, set[str]]:
-    return job.layout, {it.version for it in job.plans}
 
 
 @schedule.command()
@@ -105,7 +110,8 @@ def _state_of(job: admin.JobInfo) -> tuple[str, set[str]]:
 def collect(service: Service, versions: tuple[str, ...], keep: int) -> None:
     """Delete these VERSIONS, or all that are not in use.
 
-    With --keep and no VERSIONS, each job's previous versions stay too.
+    A revision goes with its versions. With no VERSIONS, each job's present revision stays, and
+    with --keep its previous one too.
     """
     answer = service.call("POST", "/v1/schedules/collect", admin.Collect(list(versions), keep))
     service.show(answer, f"collected: {' '.join(answer['collected']) or 'nothing'}")

@@ -34,11 +34,11 @@ class Service:
 
     def show_job(self, job: admin.JobInfo) -> None:
         label = ", a fallback until the planner has time" if job.fallback else ""
-        label += ", which may lack groups" * job.may_lack_groups
+        label += f", revision {job.revision}"
+        label += f", a return to revision {job.returned_to}" * bool(job.returned_to)
         self.show(job, f"{job.name}: " + ("accepted" if job.pending else job.version + label))
-        if job.may_lack_groups and not job.pending:
-            cause = "release 0.5 kept no whole list of that submit's groups"
-            click.echo(f"{cause}: if it had any, submit that workload again", err=True)
+        if job.replanned and not job.pending:
+            click.echo(f"its workload was planned again, because {job.replanned}", err=True)
         if silent := job.silent_hosts:
             more = f" and {len(silent) - 3} more" if silent[3:] else ""
             click.echo(

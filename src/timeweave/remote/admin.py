@@ -107,12 +107,37 @@ class JobInfo(msgspec.Struct):
     pin_aside: str = ""  # why it is not in force
     previous: str = ""  # the version that a rollback would return it to
     layout: str = ""  # a digest of its hosts, limits and counts of like groups
-    may_lack_groups: bool = False  # it is back at a submit that release 0.5 did not store whole
+    revision: int = 0  # its present one; 0 until a request has been answered
+    previous_revision: int = 0  # that a rollback would return it to; 0 if none
+    returned_to: int = 0  # the revision that its present one is a rollback to
+    replanned: str = ""  # why that rollback could not use the earlier schedules
+
+
+class CallInfo(msgspec.Struct):
+    collective: Collective
+    hosts: str  # as a host list
+    ranks: int
+    size: int | None
+    version: str
+    copies: int
+
+
+class RevisionInfo(msgspec.Struct):
+    number: int
+    kind: Literal["submit", "publish", "rollback", "upgrade"]
+    version: str  # that the command printed
+    made_at: float | None  # Unix time. This and `weight` are None if an earlier release lost them
+    weight: float | None
+    returned_to: int
+    gap: str  # why no rollback can return to it
+    plans: list[CallInfo]
 
 
 class Rollback(msgspec.Struct, forbid_unknown_fields=True):
-    version: str
-    job: str = ""  # default: the one that the version was published for
+    version: str = ""  # one schedule to pin, in place of a revision
+    job: str = ""  # default: the one that has had that version
+    to: int | None = None  # default: the job's `previous_revision`
+    alone: bool = False  # pin the version, though a submit with groups printed it
 
 
 class Collect(msgspec.Struct, forbid_unknown_fields=True):

@@ -299,6 +299,11 @@ async def get_bounds(leader: Leader, request: web.Request) -> object:
     return await leader.jobs.bounds(request.match_info["name"])
 
 
+@endpoint("GET", "/v1/jobs/{name}/revisions")
+async def list_revisions(leader: Leader, request: web.Request) -> object:
+    return leader.versions.revisions(request.match_info["name"])
+
+
 @endpoint("DELETE", "/v1/jobs/{name}")
 async def remove_job(leader: Leader, request: web.Request) -> object:
     name = request.match_info["name"]
@@ -316,11 +321,12 @@ async def publish_schedule(leader: Leader, request: web.Request) -> object:
     return await leader.choices.publish(request.query.get("job", ""), schedule, CHANGE.get())
 
 
-@endpoint("POST", "/v1/schedules/rollback")
+@endpoint("POST", "/v1/schedules/rollback", resumes=True)
 async def roll_back(leader: Leader, request: web.Request) -> object:
     body = await _body(request, admin.Rollback)
-    as_previous = "previous" in request.query
-    return await leader.choices.roll_back(body.job, body.version, CHANGE.get(), as_previous)
+    if "previous" in request.query:
+        raise Refused("`?previous` has gone: send only the `job`, to undo its last change", 400)
+    return await leader.choices.roll_back(body, leader.submits, CHANGE.get())
 
 
 @endpoint("POST", "/v1/schedules/collect")

@@ -11,7 +11,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import TypeVar
+from typing import Final, TypeVar
 
 import numpy as np
 from cachetools import LRUCache
@@ -29,7 +29,7 @@ from timeweave.control.planning.rooms import Offer, Rooms, holds_sums, outside_r
 from timeweave.control.planning.sharing import Division, Tenant, buffer_shares, union
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import ClusterState
-from timeweave.control.state.job import Answer, Company, Job
+from timeweave.control.state.job import Answer, Company, Job, Revision
 from timeweave.control.state.records import Basis, Demand, Facts, Group, Pin, Plan, pack_by_link
 from timeweave.control.waking import Signals
 from timeweave.remote.messages import GroupOrders, PlanKey
@@ -252,20 +252,21 @@ class Assignments:
         hosts = dict.fromkeys(h for demand in self.active[job].submitted for h in demand.hosts)
         return [host for host in hosts if not self._cluster.is_live(host)]
 
-    def give(self, name: str, job: Job, answer: Answer, plans: Sequence[Plan]) -> None:
-        """Store a job with a new answer, which has these plans, in place of all its requests."""
-        self._catalog.acknowledge(plans)
-        had, revision = job.answer, self._cluster.settings.revision
+    def give(self, name: str, job: Job, revision: Revision, plans: Sequence[Plan]) -> None:
+        """Append a revision, which has these plans, and move the job to it. Its requests end."""
+        catalog, answer, back = self._catalog, revision.answer, revision.back
+        catalog.acknowledge(plans)
+        had, previous = catalog.jobs.get(name, Job()), job.previous_revision
+        weight = job.answered.weight
+        pinned, was_pinned = ({pin.plan for pin in it.pins} for it in (job, had))
+        if back and back.is_undo:
+            previous = back.to
+        elif pinned != was_pinned or not catalog.has(had, catalog.company_of(answer), weight):
+            previous = job.present_revision
         history = (*(old for old in job.history if old != answer.version), answer.version)
-        if had.plans and job.is_changed_by(answer):
-            job = self._leaving(name, job)
         job = replace(job, answer=answer, requests=(), history=history[-MAX_HISTORY:])
-        self._catalog.put_job(name, replace(job, revision=revision))
-
-    def _leaving(self, name: str, job: Job) -> Job:
-        """Its answer becomes the previous one, whose version stands for all of it from now on."""
-        self._catalog.answers.note(name, job.answer)
-        return replace(job, earlier=job.answer)
+        number = catalog.revisions.append(name, revision)
+        catalog.put_job(name, replace(job, present_revision=number, previous_revision=previous))
 
     def _conditions(
         self, demand: Demand, shares: np.ndarray, has_siblings: bool, rooms: Offer | None = None
@@ -491,16 +492,17 @@ class Assignments:
         chosen = filter(None, (needs[it].plan for it in wanted.demands))
         keys = tuple(plan.key for plan in chosen)
         answer = Answer(keys, wanted.shape, extent=wanted.extent, copies=wanted.copies)
-        plans = [self._catalog.plans[key] for key in answer.plans]
-        self._catalog.answers.note_submit(name, answer)
-        self.give(name, replace(record, answered=record.latest, pins=()), answer, plans)
+        plans, asked = [self._catalog.plans[key] for key in answer.plans], record.latest
+        if asked == record.answered:  # planned again for a lost file: it has its revision
+            self._catalog.acknowledge(plans)
+            self._catalog.put_job(name, replace(record, answer=answer, requests=()))
+            return
+        kind: Final = "rollback" if asked.back else "submit"
+        revision = Revision(kind, answer, asked.weight, asked.submitted_at, back=asked.back)
+        self.give(name, replace(record, answered=asked, pins=()), revision, plans)
 
     def _switch(self, name: str, record: Job) -> None:
-        job, plans, revision = (
-            self.active[name],
-            self._catalog.plans,
-            self._cluster.settings.revision,
-        )
+        job = self.active[name]
         chosen = (
             (key, job.needs[demand].plan)
             for demand, key in job.held.items()
@@ -509,11 +511,6 @@ class Assignments:
         switches = {key: plan for key, plan in chosen if plan and plan.key != key}
         if not switches:
             return
-        left = (plans[key] for key, plan in switches.items() if plan.version != plans[key].version)
-        if record.revision != revision and any(
-            self._is_for_earlier_topology(it, job) for it in left
-        ):
-            record = replace(self._leaving(name, record), revision=revision)
         keys = tuple(switches[key].key if key in switches else key for key in record.answer.plans)
         job.held.update((plan.demand, plan.key) for plan in switches.values())
         job.record = replace(record, answer=replace(record.answer, plans=keys))
@@ -524,11 +521,6 @@ class Assignments:
         if not (self.active[need.job].joint and may_join(need.demand)):
             return False
         return need.declined != need.problem and self.reaches.of(need.demand).switched
-
-    def _is_for_earlier_topology(self, plan: Plan, job: ActiveJob) -> bool:
-        fit = pin.on(self._cluster.file) if (pin := job.pins.get(plan.demand)) else None
-        pinned_here = fit is not None and fit.plan == plan.key
-        return not pinned_here and (not plan.basis or plan.basis.topology != self._cluster.file)
 
     def _coordinate(self, name: str) -> None:
         served = self.served.get(name)

@@ -1,29 +1,37 @@
-"""An operator's choices of version: a published file, or a rollback. Each becomes a pin."""
+"""An operator's choices: a published file, a stored version, or an earlier revision."""
 
 from __future__ import annotations
 
 from collections.abc import Sequence
 from contextlib import AsyncExitStack
 
+import msgspec
 from msgspec.structs import replace
 
 from timeweave.control.planning.desk import Desk
 from timeweave.control.planning.jobs import check_name, subject_of
 from timeweave.control.planning.pins import carrying
+from timeweave.control.planning.submits import Outcome, Submits
 from timeweave.control.state.changes import Change
-from timeweave.control.state.job import Answer, Job, Request, row_of
+from timeweave.control.state.job import Answer, Job, Request, Return, Revision
 from timeweave.control.state.records import (
     Demand,
     Pin,
     Plan,
 )
+from timeweave.control.storage.files import Lost
 from timeweave.control.workers import tasks
+from timeweave.errors import InputError, InvalidSchedule
 from timeweave.model.documents import require
 from timeweave.model.hostlist import compress
 from timeweave.model.recabling import is_named
-from timeweave.remote.admin import DEFAULT_JOB, JobInfo
+from timeweave.remote.admin import DEFAULT_JOB, JobInfo, Rollback
 from timeweave.remote.connection import Refused
 from timeweave.remote.telemetry import shorten
+
+
+class CannotRun(Refused):
+    """A schedule uses a link that is dead, drained or avoided."""
 
 
 class Choices(Desk):
@@ -45,61 +53,93 @@ class Choices(Desk):
             plan = next((old for old in known if old.job == name), (known or [plan])[0])
             _require_followed(plan)
             plan = replace(plan, demand=self._with_entries_of(name, plan.demand))
-            return change.once(subject_of(name), lambda: self._pin(name, None, [plan], False))
+            return change.once(subject_of(name), lambda: self._pin_one(name, plan))
 
-    async def roll_back(
-        self, name: str, version: str, change: Change, as_previous: bool
-    ) -> JobInfo:
-        """Stored versions are carried to the present topology, as pins are."""
-        old, topology = self._versions.find(version), self._cluster.file
-        name = name or self._holder_of(old)
-        check_name(name)
-        old = next((it for it in self._assignments.plans_with(version) if it.job == name), old)
-        whole = self._whole(name, version, as_previous)
-        olds = self._versions.plans_of(whole) if whole else [old]
-        present = self._catalog.jobs.get(name, Job()).answer
-        if present.layout == (whole or present).layout and self._has_carried(name, olds):
-            earlier = whole if as_previous else None
-            return change.once(subject_of(name), lambda: self._keep_pins(name, earlier))
-        async with AsyncExitStack() as files:
-            plans = [await self._carry(files, name, it, len(olds) > 1) for it in olds]
+    async def roll_back(self, asked: Rollback, submits: Submits, change: Change) -> JobInfo:
+        """Stored schedules are carried to the present topology, as pins are."""
+        require(asked.job or asked.version, "name a `job` or a `version`")
+        require(not (asked.version and asked.to is not None), "name a version or `to`, not both")
+        require(asked.version or not asked.alone, "`alone` goes with a version")
+        if asked.job:
+            check_name(asked.job)
+        if change.outcome is not None:
+            outcome = msgspec.json.decode(change.outcome, type=Outcome)
+        elif asked.version:
+            outcome = await self._to_version(asked, change)
+        else:
+            outcome = await self._to_revision(asked.job, asked.to, submits, change)
+        return await submits.answer(asked.job, outcome, True, change)
+
+    async def _to_revision(
+        self, name: str, to: int | None, submits: Submits, change: Change
+    ) -> Outcome:
+        """If the planner's schedules of that time cannot run, its request is planned again."""
+        back = Return(self._previous(name) if to is None else to, is_undo=to is None)
+        old, topology = self._versions.revision(name, back.to), self._cluster.file
+        olds = [self._catalog.plans[key] for key in old.answer.plans]
+        for plan in olds:
+            _require_followed(plan)
+
+        def require_no_change() -> None:
             self._require_topology(topology)
-            unlisted = not whole and self._may_have_led_groups(name, version)
-            return change.once(
-                subject_of(name), lambda: self._pin(name, whole, plans, as_previous, unlisted)
-            )
+            self._versions.revision(name, back.to)
+            if back.is_undo and self._previous(name) != back.to:
+                raise Refused(f"a later request changed the job {name!r}", 409)
 
-    def _whole(self, name: str, version: str, as_previous: bool) -> Answer | None:
-        """All that this version stands for in that job. None if it is only one call's."""
-        job, previous = self._catalog.jobs.get(name, Job()), self._jobs.previous(name)
-        if as_previous and version == previous.version:
-            return previous
-        answers, own = self._catalog.answers, self._answer(name, version)
-        if version == job.answer.version and not job.answer.alone:
-            if own.ambiguous and answers.differ(own, job.answer):
-                raise _shared(version)
-            return own if own.printed else job.answer
-        if own.plans:
-            return self._agreed([own])
-        if as_previous and job.answer.shape:
-            raise Refused(f"{version} is no longer the previous version of the job {name!r}", 409)
-        if version == previous.version and not (previous.alone or previous.partial):
-            return previous
-        others = list(answers.named(version).values())
-        has_groups = any(it.shape or it.partial for it in others)
-        return self._agreed(others) if has_groups and not self._has_had(name, version) else None
+        def pin(plans: list[Plan]) -> JobInfo:
+            require_no_change()
+            job = self._admit(name, plans, old.answer.extent)
+            lead = old.answer.lead
+            order = [lead, *(n for n in range(len(plans)) if n != lead)]
+            # The planner stays free to better a fallback that nobody chose.
+            pinned = [plans[n] for n in order if not olds[n].facts.fallback or old.chosen]
+            return self._pin(name, job, replace(old, kind="rollback", back=back), plans, pinned)
 
-    def _may_have_led_groups(self, name: str, version: str) -> bool:
-        """In another job, under release 0.5."""
-        others = self._catalog.answers.named(version).values()
-        return any(it.unlisted for it in others) and not self._has_had(name, version)
+        def ask(cause: str) -> str:
+            require_no_change()
+            company = self._catalog.company_of(old.answer)
+            return submits.accept(name, company, old.weight, True, replace(back, replanned=cause))
 
-    def _agreed(self, wholes: list[Answer]) -> Answer:
-        """One of those that a version stands for, if they all have the same groups."""
-        whole = max(wholes, key=lambda it: (it.partial, it.printed))
-        if any(it.ambiguous or self._catalog.answers.differ(it, whole) for it in wholes):
-            raise _shared(whole.version)
-        return whole
+        try:
+            async with AsyncExitStack() as files:
+                plans = [await self._carry(files, name, it, len(olds) > 1) for it in olds]
+                return change.once(subject_of(name), lambda: pin(plans))
+        except (CannotRun, InputError, InvalidSchedule, Lost) as error:
+            if old.chosen:
+                raise
+            cause = str(error)
+        return change.once(subject_of(name), lambda: ask(cause))
+
+    def _previous(self, name: str) -> int:
+        if number := self._jobs.previous(name):
+            return number
+        if self._versions.revisions(name):
+            cause = f"the job {name!r} has no earlier revision that a rollback would return to"
+            raise Refused(f"{cause}: see `job revisions`, and name one with `--to`", 409)
+        raise Refused(f"the job {name!r} has no earlier revision", 409)
+
+    async def _to_version(self, asked: Rollback, change: Change) -> JobInfo:
+        """A version names one schedule, and never a submit's other groups."""
+        version, topology = asked.version, self._cluster.file
+        old, revisions = self._versions.find(version), self._catalog.revisions.numbered()
+        uses = [(job, n, it) for job, n, it in revisions if version in it.answer.versions]
+        own = [use for use in uses if use[0] == asked.job]
+        if not asked.alone:
+            _require_one_call(version, own or uses)
+        name = asked.job or self._holder_of(old, {job for job, _, _ in uses})
+        check_name(name)
+        answers = [it.answer for job, _, it in uses if job == name]
+        keys = {it.plans[it.versions.index(version)] for it in answers}
+        if len(keys) > 1:
+            cause = f"revisions of the job {name!r} with different requests have {version}"
+            raise Refused(f"{cause}: see `job revisions`, and name one with `--to`", 409)
+        old = next((it for it in self._assignments.plans_with(version) if it.job == name), old)
+        old = self._catalog.plans[keys.pop()] if keys else old
+        is_whole = any(len(it.plans) == 1 and not it.shape for it in answers)
+        async with AsyncExitStack() as files:
+            plan = await self._carry(files, name, old, False)
+            self._require_topology(topology)
+            return change.once(subject_of(name), lambda: self._pin_one(name, plan, is_whole, True))
 
     async def _carry(self, files: AsyncExitStack, name: str, old: Plan, is_group: bool) -> Plan:
         """A job may have thousands of groups, so none is verified twice on one topology."""
@@ -142,41 +182,12 @@ class Choices(Desk):
         kept.update(it for it in listed.avoid_links if not is_named(it, kept))
         return replace(listed, avoid_links=tuple(sorted(kept)))
 
-    def _holder_of(self, plan: Plan) -> str:
-        """Jobs with the same workload are given one version, which names only the first."""
-        answers, jobs = self._catalog.answers, self._catalog.jobs
-        alike = [need.job for need in self._assignments.needs_of(plan.demand)]
-        names = {name for name in jobs if self._has_had(name, plan.version)}
-        names = names or set(alike if len(alike) == 1 else ())
-        wholes = answers.named(plan.version)
-        meant = [wholes.get(name, Answer((plan.key,))) for name in names]
-        # A removed job gives way only to one in which the version stands for the same.
-        names.update(n for n, it in wholes.items() if all(answers.differ(it, m) for m in meant))
+    def _holder_of(self, plan: Plan, holders: set[str]) -> str:
+        """The one job that has had it. `holders` have it in a revision, and may be removed."""
+        names = holders.intersection(self._catalog.jobs)
+        names = names or {need.job for need in self._assignments.needs_of(plan.demand)} or holders
         require(len(names) < 2, f"name the job: it could be {' or '.join(sorted(names))}")
         return min(names, default=plan.job)
-
-    def _has_had(self, name: str, version: str) -> bool:
-        job = self._catalog.jobs.get(name, Job())
-        wholes = job.answer, job.earlier, *(self._answer(name, it) for it in job.history)
-        return version in job.history or any(version in it.versions for it in wholes)
-
-    def _answer(self, name: str, version: str) -> Answer:
-        return self._catalog.answers.get(row_of(name, version), Answer())
-
-    def _has_carried(self, name: str, olds: Sequence[Plan]) -> bool:
-        """Whether the job's pins are to these versions, and run here in other numbers."""
-        job, plans = self._catalog.jobs.get(name, Job()), self._catalog.plans
-        pinned = {plans[pin.plan].version for pin in job.pins}
-        if job.requests or pinned != {it.version for it in olds}:
-            return False
-        fits = ((pin, pin.on(self._cluster.file)) for pin in job.pins)
-        return all(fit and fit.plan not in ("", pin.plan) for pin, fit in fits)
-
-    def _keep_pins(self, name: str, earlier: Answer | None) -> JobInfo:
-        if earlier:
-            self._catalog.jobs[name] = replace(self._catalog.jobs[name], earlier=earlier)
-        self._planning.poke()
-        return self._jobs.info(name)
 
     def _job_on(self, demand: Demand, owners: list[str]) -> str:
         """The one job that an upload is evidently meant for. `owners` have had this version."""
@@ -195,30 +206,34 @@ class Choices(Desk):
         require(len(names) < 2, f"name the job: it could be {' or '.join(sorted(names))}")
         return min(names, default=DEFAULT_JOB)
 
-    def _pin(
-        self,
-        name: str,
-        whole: Answer | None,
-        chosen: list[Plan],
-        as_previous: bool,
-        unlisted: bool = False,
-    ) -> JobInfo:
-        """`chosen` has a plan for each of those of `whole`, or else just one."""
+    def _admit(self, name: str, plans: Sequence[Plan], extent: Demand | None) -> Job:
         self._planning.refresh()
-        catalog, extent = self._catalog, whole.extent if whole else None
-        job = self._jobs.admit(name, [it.demand for it in chosen], extent)
-        for plan in chosen:
+        job = self._jobs.admit(name, [it.demand for it in plans], extent)
+        for plan in plans:
             if (now := self._assignments.alone(plan.demand)).breaks(plan):
-                raise Refused(now.broken_link(plan), 409)
-        answer, plans = (whole, chosen) if whole else self._with_one(name, job, chosen[0])
-        answer, lead = replace(answer, plans=tuple(plan.key for plan in plans)), answer.lead
-        answer = replace(answer, unlisted=answer.unlisted or unlisted)
-        pinned = [plans[lead], *(it for it in plans if whole and it is not plans[lead])]
-        pins = [Pin(it.key, self._assignments.alone(it.demand).basis()) for it in pinned]
-        catalog.answers.note(name, answer, printed=True)
-        job = replace(job, answered=Request("", job.weight, catalog.stamp()), pins=tuple(pins))
-        self._assignments.give(name, job, answer, plans)
-        return self._keep_pins(name, answer if as_previous else None)  # a repeat goes no further
+                raise CannotRun(now.broken_link(plan), 409)
+        return job
+
+    def _pin_one(
+        self, name: str, plan: Plan, is_whole: bool = False, is_stored: bool = False
+    ) -> JobInfo:
+        """`is_whole` if it has been that job's only call."""
+        job = self._admit(name, [plan], None)
+        answer, plans = (Answer(), [plan]) if is_whole else self._with_one(name, job, plan)
+        revision = Revision("rollback" if is_stored else "publish", answer, None, chosen=True)
+        return self._pin(name, job, revision, plans, [plans[answer.lead]])
+
+    def _pin(
+        self, name: str, job: Job, revision: Revision, plans: list[Plan], pinned: list[Plan]
+    ) -> JobInfo:
+        """Append this revision with these plans. If it has no weight, the job's stays."""
+        asked = Request("", revision.weight or job.weight, self._catalog.stamp())
+        answer = replace(revision.answer, plans=tuple(plan.key for plan in plans))
+        revision = replace(revision, answer=answer, weight=asked.weight, made_at=asked.submitted_at)
+        pins = tuple(Pin(it.key, self._assignments.alone(it.demand).basis()) for it in pinned)
+        self._assignments.give(name, replace(job, answered=asked, pins=pins), revision, plans)
+        self._planning.poke()
+        return self._jobs.info(name)
 
     def _with_one(self, name: str, job: Job, plan: Plan) -> tuple[Answer, list[Plan]]:
         """A job's plans once a single one is pinned. It never drops a group."""
@@ -228,10 +243,9 @@ class Choices(Desk):
         own = job.answer.plans[: len(job.answer.plans) - job.answer.has_extra]
         plans = [self._catalog.plans[key] for key in own]
         lead = self._place_of(name, job, [it.demand for it in plans], plan) if plans else 0
-        if alone := bool(lead or job.answer.shape):
+        if lead or job.answer.shape:
             plan = self._within(job.answer.extent or plans[0].demand, plan)
-        answer = replace(job.answer, lead=lead, alone=alone, has_extra=0 < lead == len(plans))
-        answer = replace(answer, unlisted=answer.unlisted and alone)
+        answer = replace(job.answer, lead=lead, has_extra=0 < lead == len(plans))
         return answer, [*plans[:lead], plan, *plans[lead + 1 :]]
 
     def _supersedes(self, name: str, job: Job, request: Request, plan: Plan) -> bool:
@@ -280,9 +294,17 @@ class Choices(Desk):
         return replace(plan, demand=demand)
 
 
-def _shared(version: str) -> Refused:
-    cause = f"submits with different groups were given {version}"
-    return Refused(f"{cause}: submit the workload that you want again", 409)
+def _require_one_call(version: str, uses: Sequence[tuple[str, int, Revision]]) -> None:
+    """Whoever names the version that a submit with groups printed may mean all of them."""
+    for name, number, revision in reversed(uses):
+        answer, subject = revision.answer, f"revision {number} of the job {name!r}"
+        if answer.version != version or revision.chosen or not (answer.shape or revision.gap):
+            continue
+        whole = f"return to all of its groups with `schedule rollback {name} --to {number}`"
+        if revision.gap:
+            subject, whole = f"{subject}, and {revision.gap}", "submit that workload again"
+        advice = f"{whole}, or pin this schedule with `--alone`"
+        raise Refused(f"version {version} is one schedule of {subject}: {advice}", 409)
 
 
 def _likeness(group: Demand, demand: Demand) -> tuple[bool, ...]:

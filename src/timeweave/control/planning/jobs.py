@@ -11,7 +11,7 @@ from timeweave.control.planning.loop import Planning
 from timeweave.control.planning.needs import Need
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import ClusterState
-from timeweave.control.state.job import Answer, Job
+from timeweave.control.state.job import Job, row_of
 from timeweave.control.state.records import (
     Basis,
     Demand,
@@ -82,6 +82,9 @@ class Jobs:
         if not pinned and pin in self._catalog.blobs.lost:
             aside = "its file is damaged, and no controller has another"
         copies = dict(zip(self._catalog.demands_in(job.answer), job.answer.copies, strict=False))
+        present = self._catalog.revisions.get(row_of(name, job.present_revision))
+        previous = self._catalog.revisions.get(row_of(name, number := self.previous(name)))
+        back = present.back if present else None
         return JobInfo(
             name,
             job.answer.version,
@@ -97,9 +100,12 @@ class Jobs:
             silent_hosts=self._assignments.silent_hosts(name),
             pin=pin,
             pin_aside=aside,
-            previous=self.previous(name).version,
+            previous=previous.answer.version if previous else "",
             layout=digest(job.answer.layout),
-            may_lack_groups=job.answer.unlisted or bool(job.pins and job.answer.is_uncounted),
+            revision=job.present_revision,
+            previous_revision=number,
+            returned_to=back.to if back else 0,
+            replanned=back.replanned if back else "",
         )
 
     def all(self) -> list[JobInfo]:
@@ -149,12 +155,13 @@ class Jobs:
                 require(spec.name not in closed, drained)
         return job
 
-    def previous(self, name: str) -> Answer:
-        """What a rollback returns a job to. It may have been collected."""
+    def previous(self, name: str) -> int:
+        """The revision that `rollback JOB` returns to, or 0. It may have been collected."""
         job, wanted = self._catalog.jobs.get(name, Job()), self._catalog.wanted(name)
-        if wanted and wanted.members != set(self._catalog.demands_in(job.answer)):
-            return job.answer  # the last submit has yet to be answered
-        return job.earlier
+        if (back := job.latest.back) and back.is_undo:
+            return back.to
+        is_changing = wanted and (job.pins or not self._catalog.has(job, wanted, job.weight))
+        return job.present_revision if is_changing else job.previous_revision
 
     async def in_worker(self, task: tasks.Task, into: type[T]) -> T:
         if self._checks >= MAX_CHECKS:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 from collections import Counter
 from contextlib import AsyncExitStack
+from functools import partial
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -13,7 +14,7 @@ from timeweave.control.planning.desk import Desk
 from timeweave.control.planning.jobs import check_name, subject_of
 from timeweave.control.state.changes import Change
 from timeweave.control.state.demands import matrix_size, workload_of
-from timeweave.control.state.job import Company, Job, Request, extent_of, row_of
+from timeweave.control.state.job import Company, Job, Request, Return, extent_of, row_of
 from timeweave.control.state.records import (
     MESSAGE_COST_S,
     Demand,
@@ -39,29 +40,31 @@ class Submits(Desk):
     async def submit(self, name: str, asked: JobRequest, change: Change) -> JobInfo:
         check_name(name)
         if change.outcome is None:
-            receipt = await self._store(name, asked, change)
-        elif isinstance(first := msgspec.json.decode(change.outcome, type=Outcome), JobInfo):
-            return first
+            receipt: Outcome = await self._store(name, asked, change)
         else:
-            receipt = first
-            if asked.groups and "@" not in first:
-                receipt = await self._migrated_tag(name, asked) or first
+            receipt = msgspec.json.decode(change.outcome, type=Outcome)
+            if asked.groups and isinstance(receipt, str) and "@" not in receipt:
+                receipt = await self._migrated_tag(name, asked) or receipt
+        return await self.answer(name, receipt, asked.wait, change)
+
+    async def answer(self, name: str, receipt: Outcome, wait: bool, change: Change) -> JobInfo:
+        """The job, for a request that `accept` gave this receipt. Raises if it was overtaken."""
+        if isinstance(receipt, JobInfo):
+            return receipt
         tag, _, stamp = receipt.partition("@")
         request = Request(tag, submitted_at=float(stamp or 0))
         while True:
             self._planning.poke()
-            if asked.wait:
+            if wait:
                 await self._await_answer(name, request)
             self._planning.refresh()
             job = self._catalog.jobs.get(name, Job())
-            standing = [job.answered] if asked.wait else [job.answered, *job.requests]
+            standing = [job.answered] if wait else [job.answered, *job.requests]
             if not any(it.covers(request) for it in standing):
                 doubt = "the planner turned it down, or " * (change.outcome is not None)
                 raise Refused(f"{doubt}a later request changed or removed the job {name!r}", 409)
             info = self._jobs.info(name, review=False)
             self._catalog.acknowledge(self._catalog.plans[key] for key in job.answer.plans)
-            if job.answered.covers(request):  # a group may have been replanned since
-                self._catalog.answers.note_submit(name, job.answer)
             if info.pending or all([await self._is_kept(it) for it in job.answer.versions]):
                 return change.conclude(info)
             self._ask_again(name, request)
@@ -83,9 +86,18 @@ class Submits(Desk):
                 await files.enter_async_context(self._catalog.stored(matrix))
             if asked.avoid_links and topology is not self._cluster.topology:
                 raise Refused("the topology changed while the request was being checked", 409)
-            return change.once(subject_of(name), lambda: self._accept(name, company, asked))
+            accept = partial(self.accept, name, company, asked.weight, asked.wait)
+            return change.once(subject_of(name), accept)
 
-    def _accept(self, name: str, company: Company, asked: JobRequest) -> str:
+    def accept(
+        self,
+        name: str,
+        company: Company,
+        weight: float | None,
+        wait: bool,
+        back: Return | None = None,
+    ) -> str:
+        """Store a request for the planner. Returns its receipt."""
         catalog, job = self._catalog, self._jobs.admit(name, company.demands, company.extent)
         pending = sum(bool(other.requests) for other in catalog.jobs.values())
         if not job.requests and pending >= MAX_PENDING:
@@ -94,10 +106,10 @@ class Submits(Desk):
         tag = company.tag
         while tag in tags.values():  # another's, from before its cables got other names
             tag += "+"
-        tag, weight = tags.get(company, tag), asked.weight or job.weight
-        request = Request(tag, weight, catalog.stamp(), promised=not asked.wait)
+        tag, weight = tags.get(company, tag), weight or job.weight
+        request = Request(tag, weight, catalog.stamp(), promised=not wait, back=back)
         # A caller that waits is told if its request is overtaken.
-        earlier = job.keeping(lambda it: it.promised and (asked.wait or it.tag != tag)).requests
+        earlier = job.keeping(lambda it: it.promised and (wait or it.tag != tag)).requests
         if request.promised and len(earlier) >= MAX_PROMISED:
             raise Refused(f"{MAX_PROMISED} requests for {name!r} are already waiting", 429)
         catalog.requests[row_of(name, tag)] = company
@@ -108,9 +120,7 @@ class Submits(Desk):
         """Its answer has lost a file."""
         catalog, job = self._catalog, self._catalog.jobs.get(name)
         if job and not job.requests and job.answered.covers(request):
-            demands = tuple(catalog.demands_in(job.answer))
-            company = Company(job.answer.shape, demands, job.answer.extent, job.answer.copies)
-            catalog.requests[row_of(name, request.tag)] = company
+            catalog.requests[row_of(name, request.tag)] = catalog.company_of(job.answer)
             catalog.put_job(name, replace(job, requests=(job.answered,)))
 
     async def _await_answer(self, name: str, request: Request) -> None:

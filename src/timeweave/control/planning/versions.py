@@ -1,18 +1,21 @@
-"""The published versions: listing them, and collecting those that nobody uses."""
+"""The published versions and the jobs' revisions: listing them, and collecting unused ones."""
 
 from __future__ import annotations
 
 import logging
+from collections.abc import Iterable
+from itertools import zip_longest
 
 from msgspec.structs import replace
 
 from timeweave.control.groups.running import Groups
 from timeweave.control.planning.loop import Planning
 from timeweave.control.state.catalog import Catalog
-from timeweave.control.state.job import Answer
+from timeweave.control.state.job import Answer, Revision, row_of
 from timeweave.control.state.records import Plan
 from timeweave.model.documents import unknown
-from timeweave.remote.admin import Collect, VersionInfo
+from timeweave.model.hostlist import compress
+from timeweave.remote.admin import CallInfo, Collect, RevisionInfo, VersionInfo
 from timeweave.remote.connection import Refused
 
 log = logging.getLogger(__name__)
@@ -21,6 +24,7 @@ log = logging.getLogger(__name__)
 KEPT_REPLANS = (256, 1 << 30)  # past this, the leader collects the oldest that nobody was given
 MOST_ACKNOWLEDGED = (32_768, 8 << 30)  # past this, it takes no more work
 MOST_RECORD_BYTES = 512 << 20  # likewise. It is a quarter of what etcd may hold
+KEPT_REPEATS = 256  # of a job's latest revisions. `collect` drops older ones that were repeated
 
 
 class Versions:
@@ -46,25 +50,49 @@ class Versions:
 
     def find(self, version: str) -> Plan:
         plans = self._planning.assignments.plans_with(version)
-        if not plans and version in self._previous():
-            raise _collected(version)
         if not plans:
             raise Refused(str(unknown("version", version, self._by_version())), 404)
         return max(plans, key=lambda plan: plan.published_at)
 
-    def plans_of(self, answer: Answer) -> list[Plan]:
-        """Those of an earlier answer."""
-        if answer.partial:
-            raise Refused(
-                f"an earlier release kept no list of the groups, if any, of {answer.version}: "
-                "submit that workload again",
-                409,
-            )
-        for version in answer.versions:
-            if not self._planning.assignments.plans_with(version):
-                raise _collected(version)
-        named = zip(answer.plans, answer.versions, strict=True)
-        return [self._catalog.plans.get(key) or self.find(version) for key, version in named]
+    def revision(self, name: str, number: int) -> Revision:
+        """One that a job can return to. Otherwise it raises `Refused`, with the cause."""
+        last, subject = self._last_revision(name), f"revision {number} of the job {name!r}"
+        if not 1 <= number <= last:
+            raise Refused(f"there is no {subject}; the latest is {last}", 404)
+        if (revision := self._catalog.revisions.get(row_of(name, number))) is None:
+            raise Refused(f"{subject} has been collected; name another", 404)
+        if revision.gap:
+            raise Refused(f"{subject} is not whole, as {revision.gap}; submit it again", 409)
+        return revision
+
+    def revisions(self, name: str) -> list[RevisionInfo]:
+        """Oldest first. A removed job still has them."""
+        self._last_revision(name)
+        numbered = self._catalog.revisions.numbered()
+        return [self._revision_info(number, it) for job, number, it in numbered if job == name]
+
+    def _last_revision(self, name: str) -> int:
+        numbers, jobs = self._catalog.last_revisions, self._planning.assignments.active
+        if name not in numbers and name not in jobs:
+            raise Refused(str(unknown("job", name, {*numbers, *jobs})), 404)
+        return numbers.get(name, 0)
+
+    def _revision_info(self, number: int, revision: Revision) -> RevisionInfo:
+        answer, back = revision.answer, revision.back
+        calls = zip_longest(self._catalog.demands_in(answer), answer.versions, answer.copies)
+        return RevisionInfo(
+            number,
+            revision.kind,
+            answer.version,
+            revision.made_at or None,
+            revision.weight,
+            back.to if back else 0,
+            revision.gap,
+            [
+                CallInfo(it.collective, compress(it.hosts), sum(it.ranks), it.size, version, n or 1)
+                for it, version, n in calls
+            ],
+        )
 
     def collect(self, request: Collect) -> list[str]:
         """Their files stay until the next sweep."""
@@ -74,22 +102,35 @@ class Versions:
         chosen = set(request.versions or self._by_version()) - in_use
         unused = [version for version in self._by_version() if version in chosen]
         kept = set(unused[max(0, len(unused) - request.keep) :])
-        wholes = (
-            *self._catalog.answers.values(),
-            *(it.earlier for it in self._catalog.jobs.values()),
-        )
-        kept.update(*[it.versions for it in wholes if not kept.isdisjoint(it.versions)])
+        wholes = [it.answer.versions for it in self._catalog.revisions.values()]
+        kept.update(*[versions for versions in wholes if not kept.isdisjoint(versions)])
+        jobs = self._catalog.jobs.items()
+        if not request.versions:  # the next submit can still be undone
+            kept |= self._versions_in(row_of(name, job.present_revision) for name, job in jobs)
         if request.keep and not request.versions:  # it is making room, and means to spare rollbacks
-            kept |= self._previous()
-        return self._delete([version for version in unused if version not in kept])
+            kept |= self._versions_in(row_of(name, job.previous_revision) for name, job in jobs)
+        collected = self._delete([version for version in unused if version not in kept])
+        if not request.versions:
+            self._drop_repeats()
+        return collected
+
+    def _drop_repeats(self) -> None:
+        """Submits of one workload add no version, so nothing else would free their room."""
+        catalog, seen = self._catalog, set()
+        for name, number, revision in reversed(catalog.revisions.numbered()):
+            job, content = catalog.jobs.get(name), (name, revision.answer, revision.weight)
+            is_old = number <= catalog.last_revisions[name] - KEPT_REPEATS
+            if is_old and content in seen and not (job and job.previous_revision == number):
+                del catalog.revisions[row_of(name, number)]
+            seen.add(content)
 
     async def trim(self) -> None:
-        (acknowledged, replans), previous, doomed = self._unused(), self._previous(), []
+        (acknowledged, replans), doomed = self._unused(), []
         self._may_be_full = self._is_full(acknowledged)
         count, room_bytes = KEPT_REPLANS
         for plan in sorted(replans, key=lambda it: it.published_at, reverse=True):
             count, room_bytes = count - 1, room_bytes - plan.size_bytes
-            if min(count, room_bytes) < 0 and plan.version not in previous:
+            if min(count, room_bytes) < 0:
                 doomed.append(plan.version)
         self._delete(doomed)
         await self._catalog.sweep()
@@ -116,13 +157,21 @@ class Versions:
             for name, job in catalog.jobs.items():
                 history = tuple(version for version in job.history if version not in doomed)
                 catalog.jobs[name] = replace(job, history=history)
-            for row in [row for row, it in catalog.answers.items() if it.version in doomed]:
-                del catalog.answers[row]
+            for row, revision in list(catalog.revisions.items()):
+                answer = revision.answer
+                if answer.version in doomed:
+                    del catalog.revisions[row]
+                elif gone := doomed.intersection(answer.versions):
+                    # It stays, so that its version is not taken for a job of one call.
+                    left = Answer((answer.plans[answer.lead],), answer.shape)
+                    gap = f"its version {min(gone)} has been collected"
+                    catalog.revisions[row] = replace(revision, answer=left, gap=gap)
             log.info("collected", extra={"versions": versions})
         return versions
 
-    def _previous(self) -> set[str]:
-        return {version for job in self._catalog.jobs.values() for version in job.earlier.versions}
+    def _versions_in(self, rows: Iterable[str]) -> set[str]:
+        revisions = filter(None, map(self._catalog.revisions.get, rows))
+        return {version for it in revisions for version in it.answer.versions}
 
     def _by_version(self) -> dict[str, Plan]:
         plans = sorted(self._catalog.plans.values(), key=lambda plan: plan.published_at)
@@ -136,10 +185,6 @@ class Versions:
         named = (catalog.plans[key] for key in keys)  # even if damaged: no record may dangle
         held = (need.plan for need in needs if need.plan)
         return self._groups.versions_in_use() | {plan.version for plan in (*named, *held)}
-
-
-def _collected(version: str) -> Refused:
-    return Refused(f"version {version} has been collected; name another", 404)
 
 
 def _info(plan: Plan, in_use: bool) -> VersionInfo:

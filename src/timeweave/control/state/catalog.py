@@ -25,7 +25,7 @@ import msgspec
 from msgspec.structs import replace
 
 from timeweave.control.state import saving
-from timeweave.control.state.job import Answer, Company, Job, Request, row_of
+from timeweave.control.state.job import Answer, Company, Job, Request, Revision, row_of
 from timeweave.control.state.records import (
     ClusterSettings,
     Demand,
@@ -108,32 +108,19 @@ class Table(MutableMapping[str, T]):
             journal[name] = None
 
 
-class _Answers(Table[Answer]):
-    """What each version by which a job was known stands for. They outlast the job."""
+class _Revisions(Table[Revision]):
+    """By `row_of`. They outlast their job, and no name has one number twice."""
 
-    def note_submit(self, job: str, answer: Answer) -> None:
-        """Two submits with the same first group may get one version, which then names neither."""
-        known = self.get(row := row_of(job, answer.version), Answer())
-        is_rival = known.printed and not known.unlisted  # that one may have had these very groups
-        ambiguous = known.ambiguous or (is_rival and self.differ(known, answer))
-        self[row] = replace(answer, printed=True, ambiguous=ambiguous)
+    def append(self, job: str, revision: Revision) -> int:
+        numbers = self._catalog.last_revisions
+        numbers[job] = number = numbers.get(job, 0) + 1
+        self[row_of(job, number)] = revision
+        return number
 
-    def note(self, job: str, answer: Answer, printed: bool = False) -> None:
-        """Only a submit changes what a printed version stands for."""
-        row = row_of(job, answer.version)
-        if not (answer.alone or self.get(row, Answer()).printed):
-            self[row] = replace(answer, printed=printed, ambiguous=False)
-
-    def named(self, version: str) -> dict[str, Answer]:
-        """By job."""
-        return {row.rpartition("/")[0]: it for row, it in self.items() if it.version == version}
-
-    def differ(self, one: Answer, other: Answer) -> bool:
-        """Whether they have different groups, as far as the plans that are left can tell."""
-        plans = self._catalog.plans
-        demands = {plans[key].demand for key in (*one.plans, *other.plans) if key in plans}
-        is_alike = len(demands) <= len(one.plans) == len(other.plans)
-        return bool(one.shape or other.shape) and not is_alike
+    def numbered(self) -> list[tuple[str, int, Revision]]:
+        """Each with its job and number, in order."""
+        rows = ((row.rpartition("/"), revision) for row, revision in self.items())
+        return sorted((job, int(number), revision) for (job, _, number), revision in rows)
 
 
 class Catalog:
@@ -143,7 +130,8 @@ class Catalog:
         self.agents = Table(self, "agents/", Registration)
         self.jobs = Table(self, JOB_PREFIX, Job)
         self.requests = Table(self, "requests/", Company)  # the unanswered ones, by `row_of`
-        self.answers = _Answers(self, "answers/", Answer)  # to roll back to, likewise
+        self.revisions = _Revisions(self, "revisions/", Revision)
+        self.last_revisions = Table(self, "last-revisions/", int)  # by job
         self.groups = Table(self, "running/", Group)
         self.plans = Table(self, "plans/", Plan)
         self.coordinators = Table(self, "coordinators/", tuple[str, ...])  # by the host served
@@ -196,6 +184,13 @@ class Catalog:
 
     def demands_in(self, answer: Answer) -> list[Demand]:
         return [self.plans[key].demand for key in answer.plans]
+
+    def company_of(self, answer: Answer) -> Company:
+        return Company(answer.shape, tuple(self.demands_in(answer)), answer.extent, answer.copies)
+
+    def has(self, job: Job, company: Company, weight: float) -> bool:
+        """Whether the job's present revision asked for just that."""
+        return (self.company_of(job.answer), job.answered.weight) == (company, weight)
 
     def acknowledge(self, plans: Iterable[Plan]) -> None:
         for plan in plans:

@@ -1,4 +1,4 @@
-"""A submitted job's record. A request holds all of its demands, and an answer all of its plans.
+"""A job's records. A request holds all of its demands, and an answer all of its plans.
 
 As with every record, a field may be added, with a default, but never given another meaning.
 """
@@ -7,6 +7,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Sequence
 from functools import cached_property
+from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -32,11 +33,20 @@ class Company(msgspec.Struct, frozen=True, dict=True):
         return digest(self if self.shape else self.demands[0])
 
 
+class Return(msgspec.Struct, frozen=True):
+    """What a rollback states about the revision that it makes."""
+
+    to: int
+    is_undo: bool  # it named no revision, so a repeat goes no further
+    replanned: str = ""  # why that revision's schedules could not run
+
+
 class Request(msgspec.Struct, frozen=True):
     tag: str  # under which its `Company` is stored. It stays, though cables get other names
     weight: float = 1.0
     submitted_at: float = 0.0
     promised: bool = False  # its caller was told that it was accepted, and waits for nothing
+    back: Return | None = None  # if a rollback asks for it
 
     def covers(self, other: Request) -> bool:
         """Whether it is that request, or a later one for the same."""
@@ -50,13 +60,8 @@ class Answer(msgspec.Struct, frozen=True, dict=True):
     shape: str = ""  # as in `Company`
     lead: int = 0  # the plan whose version names it: the first, or one that was pinned alone
     extent: Demand | None = None  # as in `Company`
-    alone: bool = False  # its lead was pinned alone, so its version stands for no other plan
-    printed: bool = False  # a request was answered with its version, which stands for these plans
-    ambiguous: bool = False  # a submit with other groups was given its version too
     has_extra: bool = False  # its last plan is for a call that was only pinned
-    partial: bool = False  # it may have had further groups, of which release 0.5 kept no list
     copies: tuple[int, ...] = ()  # as in `Company`
-    unlisted: bool = False  # as `partial`, but nothing suggests that it had, so it may be used
 
     @cached_property
     def versions(self) -> tuple[str, ...]:
@@ -71,20 +76,31 @@ class Answer(msgspec.Struct, frozen=True, dict=True):
         """What a submit can change with no change of any schedule."""
         return self.shape, self.extent, self.copies
 
-    @property
-    def is_uncounted(self) -> bool:
-        """Release 0.5 stored neither its `copies` nor its `extent`."""
-        return bool(self.shape) and not self.copies
+
+class Revision(msgspec.Struct, frozen=True):
+    """What one submit, publish or rollback gave to a job. Replans never touch it.
+
+    Its request is its plans' demands. They are rewritten only so that they keep naming the same
+    cables. Once a plan is collected, the revision keeps only its lead, and has a `gap`.
+    """
+
+    kind: Literal["submit", "publish", "rollback", "upgrade"]
+    answer: Answer
+    weight: float | None  # None if an earlier release did not keep it
+    made_at: float = 0.0  # 0 likewise
+    chosen: bool = False  # an operator chose its lead, so no other schedule may stand in
+    back: Return | None = None
+    gap: str = ""  # why its request is not known
 
 
 class Job(msgspec.Struct, frozen=True):
-    answer: Answer = Answer()
+    answer: Answer = Answer()  # that of `present_revision`, or its replans
     answered: Request = Request("")  # that `answer` is to. A pin's has no tag
     requests: tuple[Request, ...] = ()  # unanswered. The last is planned; the rest are to return to
     pins: tuple[Pin, ...] = ()  # the first is for the version that the operator named
     history: tuple[str, ...] = ()
-    earlier: Answer = Answer()  # before the last request, or topology, that changed `answer`
-    revision: int = 0  # of the topology, when that last happened
+    present_revision: int = 0
+    previous_revision: int = 0  # the one before the last revision that changed the job
 
     @property
     def latest(self) -> Request:
@@ -101,13 +117,6 @@ class Job(msgspec.Struct, frozen=True):
     @property
     def is_empty(self) -> bool:
         return not (self.answer.plans or self.requests)
-
-    def is_changed_by(self, answer: Answer) -> bool:
-        """Where that cannot be known, a rollback must not pass over it, unless it is refused."""
-        had, is_refused = self.answer, self.earlier.partial and self.earlier.plans
-        if (had.versions, had.shape) != (answer.versions, answer.shape):
-            return True
-        return had.layout != answer.layout and not (had.is_uncounted and is_refused)
 
     def keeping(self, is_kept: Callable[[Request], bool]) -> Job:
         return replace(self, requests=tuple(filter(is_kept, self.requests)))
@@ -127,6 +136,6 @@ def extent_of(groups: Sequence[Demand]) -> Demand:
     return limited_as(groups[0], extent)
 
 
-def row_of(job: str, name: str) -> str:
-    """Where a job's request is stored, by its tag, or its answer, by its version."""
+def row_of(job: str, name: str | int) -> str:
+    """Where a job's request is stored, by its tag, or its revision, by its number."""
     return f"{job}/{name}"

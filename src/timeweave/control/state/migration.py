@@ -1,17 +1,37 @@
-"""Rewrites the jobs that releases up to 0.5 stored, which named only one of their plans."""
+"""Gives revisions to the jobs of stores up to format 4, which releases up to 0.6 wrote.
+
+A job's present state becomes its latest revision. Each earlier version that it was given becomes
+one too: whole if the store has an exact record of it, and otherwise with a `gap`.
+"""
 
 from __future__ import annotations
 
-from math import inf
+from collections import defaultdict
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
 from timeweave.control.state.catalog import JOB_PREFIX, Catalog
-from timeweave.control.state.job import Answer, Company, Job, Request, extent_of, row_of
+from timeweave.control.state.job import Answer, Company, Job, Request, Revision, extent_of, row_of
 from timeweave.control.state.records import Demand, Pin, Plan
+from timeweave.control.state.saving import PIECE_PREFIX, by_record, joined
 
-MIGRATED_KEY = "jobs-migrated"
+MIGRATED_KEY, TO_REVISIONS = "jobs-migrated", b"5"  # release 0.6 wrote 1, and earlier ones nothing
+ANSWER_PREFIX = "answers/"
+UNLISTED = "an earlier release kept no list of its groups, if it had any"
+OVERWRITTEN = "release 0.6 kept only a later submit that was given the same version"
+
+T = TypeVar("T")
+
+
+class OldAnswer(Answer, frozen=True):
+    """Release 0.6 kept one for each version by which a job was known."""
+
+    alone: bool = False  # its lead was pinned alone
+    ambiguous: bool = False  # an earlier submit, with other groups, had its version too
+    partial: bool = False  # this, or the next, if it came from release 0.5
+    unlisted: bool = False
 
 
 class OldRequest(msgspec.Struct, frozen=True):
@@ -22,6 +42,8 @@ class OldRequest(msgspec.Struct, frozen=True):
 
 
 class OldJob(msgspec.Struct, frozen=True):
+    """Releases up to 0.5 named only one of a job's plans."""
+
     weight: float = 1.0
     plan: str = ""
     wanted: Demand | None = None
@@ -32,80 +54,110 @@ class OldJob(msgspec.Struct, frozen=True):
     previous: str = ""
     accepted: tuple[OldRequest, ...] = ()
     company: Company | None = None
-    wanted_company: Company | msgspec.UnsetType | None = msgspec.UNSET
-
-    @property
-    def knew_groups(self) -> bool:
-        """Whether the release that wrote it did."""
-        return self.wanted_company is not msgspec.UNSET
-
-
-REMOVED = OldJob(wanted_company=None)
+    wanted_company: Company | msgspec.UnsetType | None = msgspec.UNSET  # set by 0.5
+    # Release 0.6 wrote a `Job`, but for these two.
+    answer: OldAnswer = OldAnswer()
+    earlier: OldAnswer = OldAnswer()
 
 
 async def migrate_jobs(catalog: Catalog) -> None:
-    """Read as a `Job`, an old record has neither an answer nor a request."""
-    olds = {}
-    for name in [name for name, job in catalog.jobs.items() if job.is_empty]:
-        if entry := await catalog.store.get(JOB_PREFIX + name):
-            olds[name] = msgspec.msgpack.decode(entry.value, type=OldJob)
-    if not olds and await catalog.store.get(MIGRATED_KEY):
+    """Call at the start of each term. All of its changes are stored together, or none."""
+    store = catalog.store
+    mark = await store.get(MIGRATED_KEY)
+    if mark and mark.value == TO_REVISIONS:
         return
-    catalog.write(MIGRATED_KEY, b"1")
+    olds = await _read(catalog, JOB_PREFIX, OldJob)
+    answers = await _read(catalog, ANSWER_PREFIX, OldAnswer)
+    doomed = [*await store.scan(ANSWER_PREFIX), *await store.scan(PIECE_PREFIX + ANSWER_PREFIX)]
+    for entry in doomed:  # nothing waits from here on
+        catalog.write(entry.key, None)
+    catalog.write(MIGRATED_KEY, TO_REVISIONS)
     plans = sorted(catalog.plans.values(), key=lambda plan: plan.published_at)
-    for name in {it.job for it in plans if it.acknowledged}.union(olds):
-        _note_history(catalog, name, olds.get(name, REMOVED), plans)
-    for name, old in olds.items():
-        catalog.put_job(name, _migrated(catalog, name, old, plans))
-    catalog.acknowledge(plans)  # only a submit's first group was marked, so any may have been given
+    pasts: dict[str, list[OldAnswer]] = defaultdict(list)
+    for row, answer in answers.items():
+        pasts[row.rpartition("/")[0]].append(answer)
+    if not mark:
+        for name in {it.job for it in plans if it.acknowledged}.union(olds):
+            olds[name], pasts[name] = _from_one_plan(catalog, name, olds.get(name), plans)
+        catalog.acknowledge(plans)  # only a submit's first group was marked
+    for name in sorted({*pasts, *olds}):
+        _append_revisions(catalog, name, olds.get(name, OldJob()), pasts[name])
 
 
-def _note_history(catalog: Catalog, name: str, old: OldJob, plans: list[Plan]) -> None:
-    """Which versions had groups was not stored. So none may pass for the whole job.
-
-    One is refused if the records suggest groups, as by a plan that no submit explains.
-    """
-    had = {*old.history, old.previous}
-    given = [it for it in plans if it.version in had or (it.acknowledged and it.job == name)]
-    demands = {it.demand for it in given}
-    others = {it.demand for it in plans if it.job == name} - demands
-    # Those are of its groups or its launches. A plain job's launches keep to its hosts.
-    places = {frozenset(it.hosts) for it in demands}
-    has_strays = any(not any(place.issuperset(it.hosts) for place in places) for it in others)
-    names = {name, *(it.job for it in given)}  # a plan names only the first job that had it
-    own = [it for it in plans if it.job in names and it.demand not in demands]
-    later_groups = set(old.company.demands[1:] if old.company else ())
-    for plan in (it for it in given if it.demand not in later_groups):
-        is_part = bool(others) and any(set(plan.demand.hosts) < place for place in places)
-        has_siblings = any(_may_be_beside(plan, it) for it in own)
-        has_siblings |= plan.facts.joint
-        partial = bool(old.company) or (old.knew_groups and (is_part or has_strays or has_siblings))
-        if partial or old.knew_groups or plan.version in had:
-            catalog.answers.note(
-                name, Answer((plan.key,), partial=partial, unlisted=old.knew_groups)
-            )
+async def _read(catalog: Catalog, prefix: str, kind: type[T]) -> dict[str, T]:
+    further = by_record(await catalog.store.scan(PIECE_PREFIX + prefix))
+    return {
+        entry.key.removeprefix(prefix): msgspec.msgpack.decode(
+            joined([entry.value, *further.get(entry.key, ())]), type=kind
+        )
+        for entry in await catalog.store.scan(prefix)
+    }
 
 
-def _may_be_beside(first: Plan, other: Plan) -> bool:
-    """A submit was answered once all groups had plans."""
-    return other.published_at <= max(first.given_at, first.published_at)
+def _append_revisions(catalog: Catalog, name: str, old: OldJob, past: list[OldAnswer]) -> None:
+    def age(answer: OldAnswer) -> tuple[int, float]:
+        place = old.history.index(answer.version) if answer.version in old.history else -1
+        return place, catalog.plans[answer.plans[answer.lead]].published_at
+
+    job, revisions = catalog.jobs.get(name, Job()), []
+    kept = [it for it in (*past, old.earlier) if it.plans and it.plans[it.lead] in catalog.plans]
+    for answer in sorted((it for it in kept if it is not old.earlier), key=age):
+        if answer.ambiguous:
+            revisions.append(_revision(catalog, answer, OVERWRITTEN))
+        revisions.append(_revision(catalog, answer))
+    earlier = _revision(catalog, old.earlier) if old.earlier in kept else None
+    if earlier and earlier not in revisions:
+        revisions.append(earlier)
+    if old.answer.plans:
+        revisions = [it for it in revisions if it.answer != job.answer or it.gap == OVERWRITTEN]
+        chosen = old.answer.alone or bool(job.pins and not job.answer.shape)
+        revisions.append(Revision("upgrade", job.answer, job.answered.weight, chosen=chosen))
+    numbers = {it.answer: catalog.revisions.append(name, it) for it in revisions}
+    catalog.acknowledge(catalog.plans[key] for it in revisions for key in it.answer.plans)
+    if old.answer.plans:
+        previous = numbers[earlier.answer] if earlier else 0
+        # `earlier` also moved at a new topology, and then no longer says what to undo.
+        if earlier and not (job.pins or earlier.gap) and _is_replan(catalog, earlier.answer, job):
+            previous = 0
+        present = numbers[job.answer]
+        catalog.put_job(name, replace(job, present_revision=present, previous_revision=previous))
 
 
-def _latest(plans: list[Plan], own: Plan, company: Company, until: float = inf) -> list[Plan]:
-    """For each group that had one by then."""
-    latest = {it.demand: it for it in plans if it.published_at <= until} | {own.demand: own}
-    return [latest[it] for it in company.demands if it in latest]
+def _is_replan(catalog: Catalog, answer: Answer, job: Job) -> bool:
+    return catalog.company_of(answer) == catalog.company_of(job.answer)
 
 
-def _as_printed(plans: list[Plan], own: Plan, company: Company, present: Answer) -> Answer:
-    """A group may have gone back to an earlier plan, so only one that had no other is known."""
-    if not own.given_at:
-        return present
-    given = _latest(plans, own, company, own.given_at)
-    earliest = _latest(plans[::-1], own, company, own.given_at)
-    if given != earliest or len(given) < len(company.demands):
-        return replace(present, partial=True)
-    return replace(present, plans=tuple(it.key for it in given))
+def _revision(catalog: Catalog, old: OldAnswer, gap: str = "") -> Revision:
+    if old.partial or old.unlisted:
+        gap = gap or UNLISTED
+    if gone := [key.partition("/")[0] for key in old.plans if key not in catalog.plans]:
+        gap = gap or f"its version {gone[0]} has been collected"
+    if gap:
+        return Revision("upgrade", Answer((old.plans[old.lead],), old.shape), None, gap=gap)
+    answer = Answer(*(getattr(old, field) for field in Answer.__struct_fields__))
+    is_file = not (old.shape or catalog.plans[old.plans[0]].basis)  # the planner's have a basis
+    return Revision("upgrade", answer, None, chosen=old.alone or is_file)
+
+
+def _from_one_plan(
+    catalog: Catalog, name: str, old: OldJob | None, plans: list[Plan]
+) -> tuple[OldJob, list[OldAnswer]]:
+    """Rewrite a job of a release up to 0.5. Returns it and its past as 0.6 would have them."""
+    # Before 0.5 no job had groups. A removed job's release is not known.
+    unlisted, old = not old or old.wanted_company is not msgspec.UNSET, old or OldJob()
+    previous = old.previous or "".join(old.history[-2:-1])
+    given: dict[str, list[Plan]] = defaultdict(list)
+    for plan in plans:
+        if plan.version in (*old.history, previous) or (plan.acknowledged and plan.job == name):
+            given[plan.version].append(plan)
+    past = {}
+    for version, alike in given.items():
+        own = [it for it in alike if it.job == name] or alike
+        past[version] = OldAnswer((own[-1].key,), unlisted=unlisted or len(own) > 1)
+    job, is_whole = _present(catalog, name, old, plans)
+    catalog.put_job(name, job)
+    answer = OldAnswer(job.answer.plans if is_whole else ())
+    return replace(old, answer=answer, earlier=past.get(previous, OldAnswer())), [*past.values()]
 
 
 def _company(old: Company | None, only: Demand) -> Company:
@@ -114,21 +166,20 @@ def _company(old: Company | None, only: Demand) -> Company:
     return replace(old, extent=extent_of(old.demands))
 
 
-def _migrated(catalog: Catalog, name: str, old: OldJob, stored: list[Plan]) -> Job:
+def _present(catalog: Catalog, name: str, old: OldJob, stored: list[Plan]) -> tuple[Job, bool]:
+    """The job, and whether each of its groups has a plan. If not, they are asked for again."""
     asked, answer, tag = list(old.accepted), Answer(), ""
     if old.wanted:
         wanted = old.wanted_company if isinstance(old.wanted_company, Company) else None
         asked.append(OldRequest(old.wanted, old.weight, old.submitted_at, wanted))
-    weight = old.answered_weight if old.wanted else old.weight
+    weight, is_whole = old.answered_weight if old.wanted else old.weight, False
     if own := catalog.plans.get(old.plan):
         company = _company(old.company, own.demand)
-        plans, tag = _latest(stored, own, company), company.tag
-        lead = plans.index(own)
-        answer = Answer(
-            tuple(it.key for it in plans), company.shape, lead, company.extent, lead > 0
-        )
-        catalog.answers.note(name, _as_printed(stored, own, company, answer), bool(own.given_at))
-        if len(plans) < len(company.demands):
+        latest = {it.demand: it for it in stored} | {own.demand: own}
+        plans, tag = [latest[it] for it in company.demands if it in latest], company.tag
+        keys = tuple(it.key for it in plans)
+        answer = Answer(keys, company.shape, plans.index(own), company.extent)
+        if not (is_whole := len(plans) == len(company.demands)):
             asked.insert(0, OldRequest(own.demand, weight, old.submitted_at, company))
     requests: dict[str, Request] = {}
     for it in asked:
@@ -136,13 +187,5 @@ def _migrated(catalog: Catalog, name: str, old: OldJob, stored: list[Plan]) -> J
         catalog.requests[row_of(name, company.tag)] = company
         requests.pop(company.tag, None)
         requests[company.tag] = Request(company.tag, it.weight, it.submitted_at, promised=True)
-    previous = old.previous or "".join(old.history[-2:-1])
-    partial = bool(old.company) or catalog.answers.get(row_of(name, previous), Answer()).partial
-    return Job(
-        answer,
-        Request(tag, weight, old.submitted_at),
-        tuple(requests.values()),
-        (old.pin,) if old.pin else (),
-        old.history,
-        Answer((previous,) if previous else (), partial=partial, unlisted=old.knew_groups),
-    )
+    answered, pins = Request(tag, weight, old.submitted_at), (old.pin,) if old.pin else ()
+    return Job(answer, answered, tuple(requests.values()), pins, old.history), is_whole

@@ -57,8 +57,8 @@ def follow_cables(catalog: Catalog, recabling: Recabling, old_file: str, new_fil
     for row, company in catalog.requests.items():
         demands, extent = tuple(map(followed, company.demands)), followed_extent(company.extent)
         catalog.requests[row] = replace(company, demands=demands, extent=extent)
-    for row, answer in catalog.answers.items():
-        catalog.answers[row] = followed_answer(answer)
+    for row, revision in catalog.revisions.items():
+        catalog.revisions[row] = replace(revision, answer=followed_answer(revision.answer))
     for name, job in catalog.jobs.items():
-        job = replace(job, answer=followed_answer(job.answer), earlier=followed_answer(job.earlier))
-        catalog.jobs[name] = replace(job, pins=tuple(map(followed_pin, job.pins)))
+        pins = tuple(map(followed_pin, job.pins))
+        catalog.jobs[name] = replace(job, answer=followed_answer(job.answer), pins=pins)
