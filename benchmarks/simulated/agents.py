@@ -29,7 +29,8 @@ from timeweave.model.workload import Workload
 
 
 class Agents:
-    def __init__(self, scene: Scene, network: Network, stack: ExitStack) -> None:
+    def __init__(self, scene: Scene, network: Network, stack: ExitStack, timeout_s: float) -> None:
+        self._timeout_s = timeout_s
         self.hosts: list[Host] = network.hosts
         stack.callback(lambda: [host.pump.close() for host in self.hosts])
         loop = EventLoop(network, on_this_thread)
@@ -58,7 +59,7 @@ class Agents:
     def _group(self, name: str, workload: Workload) -> Group:
         if name not in self._groups:
             ids = self._ids.get(name, range(sum(workload.ranks)))
-            self._groups[name] = Group(name, workload, self.hosts, ids)
+            self._groups[name] = Group(name, workload, self.hosts, ids, self._timeout_s)
         return self._groups[name]
 
     def _connect(self, workloads: Mapping[str, Workload]) -> None:

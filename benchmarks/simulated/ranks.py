@@ -12,6 +12,7 @@ import numpy as np
 
 from benchmarks.simulated.controller import JOB
 from benchmarks.simulated.host import Host
+from timeweave.bench.judge import AMPLE_S
 from timeweave.bench.payload import element_type
 from timeweave.model.membership import Member, Membership
 from timeweave.model.workload import Workload
@@ -26,15 +27,19 @@ Calls = list[RankCall]  # one step's, by rank
 class Client:
     """All of one host's ranks in one group."""
 
-    def __init__(self, host: Host, membership: Membership, ranks: tuple[int, ...]) -> None:
+    def __init__(
+        self, host: Host, membership: Membership, ranks: tuple[int, ...], timeout_s: float
+    ) -> None:
         self.host, self.name, self.ranks = host, host.name, ranks
         self.waiting, self.failure, self.version, self.fallback = False, "", "", False
         self.whole_s = self.returned_s = 0.0
         self.saving = NO_SAVING
-        host.run(self._attach, membership)
+        host.run(self._attach, membership, timeout_s)
 
-    def _attach(self, membership: Membership) -> None:
-        self._group = self.host.node.attach(self, membership, self.ranks, ARRIVAL_TIMEOUT_S)
+    def _attach(self, membership: Membership, timeout_s: float) -> None:
+        self._group = self.host.node.attach(
+            self, membership, self.ranks, ARRIVAL_TIMEOUT_S, timeout_s=timeout_s
+        )
 
     def get_ready(self) -> None:
         self.waiting = True
@@ -75,7 +80,12 @@ class Client:
 
 class Group:
     def __init__(
-        self, name: str, workload: Workload, hosts: list[Host], ids: Sequence[int]
+        self,
+        name: str,
+        workload: Workload,
+        hosts: list[Host],
+        ids: Sequence[int],
+        timeout_s: float = AMPLE_S,
     ) -> None:
         """`ids` has its ranks' numbers in the job."""
         own = [hosts[index] for index in workload.hosts]
@@ -83,7 +93,9 @@ class Group:
         ranks = [tuple(ids[first:end]) for first, end in spans]
         members = (Member(h.name, h.incarnation, r) for h, r in zip(own, ranks, strict=True))
         membership = Membership(JOB, name, 0, tuple(members))
-        self.clients = [Client(h, membership, r) for h, r in zip(own, ranks, strict=True)]
+        self.clients = [
+            Client(h, membership, r, timeout_s) for h, r in zip(own, ranks, strict=True)
+        ]
         self._number = 0
 
     def call(self, steps: Iterable[Calls], called_s: np.ndarray) -> None:

@@ -25,6 +25,7 @@ from benchmarks.simulated.scene import Scene
 from benchmarks.simulated.senders import Outcome, Sender
 from benchmarks.simulated.tokens import Routed
 from timeweave.bench.bounds import Bounds
+from timeweave.bench.judge import AMPLE_S, timeout_for
 from timeweave.bench.mixes import JointBounds, whole_job
 from timeweave.bench.payload import Traffic
 from timeweave.bench.results import Result, StepResult, summarise
@@ -92,8 +93,10 @@ class Simulation:
         if gc.isenabled():  # it would take a tenth of the time
             gc.disable()
             stack.callback(gc.enable)
-        blind = scene.is_blind
-        self.sender: Sender = Blind(scene, network) if blind else Agents(scene, network, stack)
+        timeout_s = timeout_for(scene.faults, self._bound_s(0)) if scene.faults else AMPLE_S
+        self.sender: Sender = (
+            Blind(scene, network) if scene.is_blind else Agents(scene, network, stack, timeout_s)
+        )
 
     def pack_to(self, share: float) -> None:
         """The ranks' data changes, as from tensors to noise."""

@@ -7,21 +7,22 @@ from math import inf
 import numpy as np
 import pytest
 
+import timeweave
 from tests.client.scripted import MEMBERS, ScriptedAgent
 from tests.client.test_channel import agent, state  # noqa: F401
 from timeweave.agent import ipc
 from timeweave.client import joining
 from timeweave.client.deadline import LAST_CHANCE_S, Deadline
-from timeweave.errors import CollectiveError
+from timeweave.errors import CollectiveError, InputError
 from timeweave.model.cause import Cause
 from timeweave.model.membership import Membership
 from timeweave.remote.rendezvous import Answer
 
 
 class Stopwatch:
-    def __init__(self) -> None:
+    def __init__(self, timeout_s: float = 30.0) -> None:
         self.now_s = 0.0
-        self.deadline = Deadline(lambda: self.now_s)
+        self.deadline = Deadline(lambda: self.now_s, timeout_s)
 
     def beats_until_it_is_up(self, beat: ipc.Beat) -> float:
         began_s = self.now_s
@@ -34,14 +35,28 @@ def test_an_agent_that_wakes_with_old_news_has_a_moment_to_correct_it():
     assert Stopwatch().beats_until_it_is_up(ipc.Beat(-70)) == LAST_CHANCE_S
 
 
-@pytest.mark.parametrize(("left_s", "lasts_s"), [(20, 10), (29, 100)])
-def test_only_good_news_ends_a_trouble_from_before_a_restart(left_s, lasts_s):
+@pytest.mark.parametrize(("quiet_s", "lasts_s"), [(inf, 10), (3, 100)])
+def test_only_proof_ends_a_trouble_from_before_a_restart(quiet_s, lasts_s):
     watch = Stopwatch()
     watch.deadline.note_beat(ipc.Beat(15, trouble="host b fell silent"))
-    assert watch.deadline.interrupt(has_calls=True) == 11
-    watch.now_s = 5
+    watch.deadline.interrupt(moving=False)
+    for _ in range(5):
+        watch.now_s += 1
+        assert not watch.deadline.note_resuming(0.5)
     assert watch.deadline.resume(has_calls=True, moving=False).unwatched_s == 19.25
-    assert watch.beats_until_it_is_up(ipc.Beat(left_s, ready_s=0)) == lasts_s
+    assert watch.beats_until_it_is_up(ipc.Beat(29, ready_s=0, quiet_s=quiet_s)) == lasts_s
+    assert bool(watch.deadline.trouble) == (quiet_s == inf)
+
+
+@pytest.mark.parametrize(
+    ("moving", "is_late", "lasts_s"), [(False, False, 29), (True, True, 29), (False, True, 100)]
+)
+def test_a_resumption_has_more_time_only_while_a_rank_is_late(moving, is_late, lasts_s):
+    deadline = (watch := Stopwatch()).deadline
+    deadline.interrupt(moving)
+    while watch.now_s < 100 and not deadline.note_resuming(0.5, watch.now_s if is_late else None):
+        watch.now_s += 0.5
+    assert watch.now_s == lasts_s
 
 
 @pytest.mark.parametrize("moving", [False, True])
@@ -107,9 +122,20 @@ def test_a_reason_that_is_not_utf8_reaches_the_others_escaped(agent):  # noqa: F
     assert agent.group.failure.encode()
 
 
-@pytest.mark.parametrize(("ready_s", "lasts_s"), [(inf, 29.25), (3, 100), (-inf, 100)])
-def test_good_news_does_not_put_off_a_short_calls_end_unless_a_rank_is_late(ready_s, lasts_s):
-    assert Stopwatch().beats_until_it_is_up(ipc.Beat(29, ready_s=ready_s)) == lasts_s
+@pytest.mark.parametrize(
+    ("timeout_s", "ready_s", "quiet_s", "lasts_s"),
+    [
+        (30, inf, 3, 29.25),
+        (30, 3, 3, 100),  # a rank is late
+        (30, 3, inf, 29.25),  # and another has stopped
+        (60, inf, 3, 59.25),
+        (60, inf, inf, 29.25),
+        (5, inf, 3, 4.75),
+    ],
+)
+def test_only_proof_puts_off_a_calls_end(timeout_s, ready_s, quiet_s, lasts_s):
+    beat = ipc.Beat(29, ready_s=ready_s, quiet_s=quiet_s)
+    assert Stopwatch(timeout_s).beats_until_it_is_up(beat) == lasts_s
 
 
 @pytest.mark.parametrize(("leads", "left_s"), [(True, 9.25), (False, 29.25)])
@@ -122,18 +148,50 @@ def test_a_calls_two_steps_share_its_timer(leads, left_s):
     assert watch.beats_until_it_is_up(ipc.Beat(29)) == left_s
 
 
-@pytest.mark.parametrize(("cleaning_s", "lasts_s"), [(3, 26.25), (1000, 21.25)])
+def test_no_rank_is_late_for_a_calls_second_step():
+    watch = Stopwatch()
+    watch.deadline.note_commit(leads=True)
+    assert watch.beats_until_it_is_up(ipc.Beat(29, ready_s=0, quiet_s=3)) == 29.25
+
+
+@pytest.mark.parametrize(("cleaning_s", "lasts_s"), [(3, 26.25), (20, 9.25), (1000, 0)])
 def test_the_timer_leaves_time_to_mark_large_outputs(cleaning_s, lasts_s):
     watch = Stopwatch()
     watch.deadline.cleaning_s = cleaning_s
     assert watch.beats_until_it_is_up(ipc.Beat(29)) == lasts_s
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the timer leaves at most 8 s")
 def test_a_call_whose_outputs_take_ten_seconds_to_mark_raises_in_time():
     watch = Stopwatch()
     watch.deadline.cleaning_s = 10
     assert watch.beats_until_it_is_up(ipc.Beat(29)) + 10 <= 30
+
+
+def test_one_whose_outputs_leave_it_no_time_says_what_to_pass():
+    deadline = Stopwatch().deadline
+    deadline.cleaning_s = 40
+    assert deadline.note_beat(ipc.Beat(29)) and "pass timeout_s=70 " in deadline.reason
+    watch = Stopwatch(70)
+    watch.deadline.cleaning_s = 40
+    assert watch.beats_until_it_is_up(ipc.Beat(29, quiet_s=4)) == 29.25
+
+
+@pytest.mark.parametrize("given", [0, 2.9, -1, float("nan"), "long"])
+def test_a_bad_timeout_is_refused_by_its_name(monkeypatch, given):
+    with pytest.raises(InputError, match=r"^timeout_s is .*at least 3 seconds"):
+        timeweave.connect(timeout_s=given)
+    monkeypatch.setenv("TIMEWEAVE_TIMEOUT_S", str(given))
+    with pytest.raises(InputError, match=r"^TIMEWEAVE_TIMEOUT_S is "):
+        timeweave.connect()
+
+
+def test_a_timeout_that_is_set_reaches_the_agent_and_ends_a_call(agent):  # noqa: F811
+    agent.group.timeout_s = 3
+    assert agent.receive() == ipc.SetTimeout(agent.group.arrival_timeout_s, 3)
+    pending = agent.group.start.barrier()
+    while not pending.join(0.25):
+        agent.send(ipc.Beat(29, quiet_s=3))
+    assert "within its timeout_s of 3 s" in str(pending.error) and pending.error.kind == "slow"
 
 
 def test_a_rank_that_runs_out_of_time_tells_the_others_why(agent, monkeypatch):  # noqa: F811
@@ -166,4 +224,5 @@ def test_a_call_with_large_outputs_gives_up_on_a_frozen_agent_sooner(agent, monk
     pending = agent.group.start.all_to_all(np.zeros(8, np.uint8), np.ones(8, np.uint8))
     agent.send(ipc.Beat(9, trouble="host b fell silent"))
     pending.join()
-    assert "fell silent" in str(pending.error) and agent.group._channel._deadline.left_s > 7
+    deadline = agent.group._channel._deadline
+    assert "fell silent" in str(pending.error) and deadline.left_s + deadline.cleaning_s > 7

@@ -1,7 +1,7 @@
 """Long calls among troubles that pass. `python -m` tells many random stories.
 
-Each has pauses, restarts and slow ports that heal, which must cost only time. Half have one fault
-that lasts as well, which must be reported within 30 s all the same.
+Each has pauses, restarts and slow ports that heal, which must cost only time if the call has an
+ample `timeout_s`. Half have the default and one fault that lasts, which is reported within 30 s.
 """
 
 from __future__ import annotations
@@ -10,10 +10,9 @@ from functools import partial
 from random import Random
 
 from tests.simulation import history
-from tests.simulation.job import require
+from tests.simulation.job import ample_s, require
 from tests.simulation.test_deadlines import cut_off, drop_large_packets, slow_down
 from tests.simulation.timed import HOSTS, TimedJob
-from timeweave.protocol.agree.trickle import step_limit_s
 
 BLOCK_S = 1 << 16  # a step with such a block is planned for about 1 s
 
@@ -22,9 +21,16 @@ class LongCall(TimedJob):
     """Its second call has just begun to move. Times count from then."""
 
     def __init__(
-        self, planned_s: float, seed: int = 1, steps: int = 1, queue_kib: int = 128
+        self,
+        planned_s: float,
+        seed: int = 1,
+        steps: int = 1,
+        queue_kib: int = 128,
+        is_ample: bool = False,
     ) -> None:
         super().__init__(seed, int(planned_s * BLOCK_S))
+        if is_ample:
+            self.allow(steps * ample_s(planned_s))
         self.network.queue_bytes = queue_kib << 10
         self.step_count, self.skew_s, self.lingers = 1 + steps, 0.0, True
         for client in self.clients:
@@ -72,7 +78,7 @@ class LongCall(TimedJob):
 def pause_in_a_slowed_step(job: LongCall, random: Random, planned_s: float) -> str:
     """The step keeps to its limit, even if the pause holds up all of it."""
     for_s = random.uniform(1, 14.5)
-    longest_s = min(0.7 * step_limit_s(planned_s) - for_s, 50)
+    longest_s = min(0.7 * ample_s(planned_s) - for_s, 50)
     factor, at_s = planned_s / random.uniform(planned_s, longest_s), random.uniform(0, 32)
     job.at(0, slow_down, random.randrange(HOSTS), factor)
     job.pause(paused := random.randrange(HOSTS), at_s, for_s)
@@ -129,7 +135,8 @@ def run_healing(seed: int) -> str:
     """How it ended. Raises Violation if a promise breaks."""
     random = Random(f"healing {seed}")
     planned_s, fault = random.choice([1, 2, 4, 6]), random.choice([None] * 3 + [*LASTING])
-    job = LongCall(planned_s, seed, random.choice([1, 2]), queue_kib := random.choice([128, 256]))
+    steps, queue_kib = random.choice([1, 2]), random.choice([128, 256])
+    job = LongCall(planned_s, seed, steps, queue_kib, is_ample=not fault)
     troubles = rolling_restart if fault else random.choice([*PASSING, rolling_restart])
     story = f"planned for {planned_s} s, {job.step_count - 1} steps, queues of {queue_kib} KiB, "
     if fault:

@@ -22,7 +22,7 @@ from tests.simulation.gateways import gateway_workload
 from tests.simulation.job import Controller, Job, Version, require
 from tests.simulation.network import Network
 from timeweave.plan.api import plan, plan_fallback
-from timeweave.protocol.agree.limits import STEP_LIMIT_S
+from timeweave.protocol.agree.limits import TIMEOUT_S
 
 SEEDS_A_WORKLOAD = 100
 STEPS = 3
@@ -68,7 +68,7 @@ def too_far(network: Network) -> bool:
     ends = topology.tail[live], topology.head[live]
     np.minimum.at(latency_s, ends, topology.latency_ps[live] / 1e12 + 1e-12)
     apart_s = dijkstra(latency_s, indices=hosts)[:, hosts]
-    return STEP_LIMIT_S < 3 * apart_s.max() < inf
+    return TIMEOUT_S < 3 * apart_s.max() < inf
 
 
 def calm_state(other: Version) -> dict:

@@ -5,19 +5,23 @@ from __future__ import annotations
 from dataclasses import dataclass, field
 from functools import partial
 from math import inf
+from types import SimpleNamespace
 
 import numpy as np
 
 from tests.simulation.network import Host, Network
+from timeweave.model.cause import Cause
 from timeweave.model.membership import Member, Membership
 from timeweave.model.schedule import Schedule
 from timeweave.model.workload import Workload
+from timeweave.protocol.agree.callers import Timeouts
 from timeweave.protocol.calls import RankCall
 from timeweave.protocol.cutter import SliceCutter
 from timeweave.protocol.slices import Slice
 from timeweave.protocol.sums import reference_reduce_scatter
 from timeweave.remote.messages import Assignment, GroupOrders, PlanKey
 
+TIMEOUT_S = 30.0  # of a call, by default
 TWO_VERSIONS = "hosts ran different versions of one step"
 
 
@@ -28,6 +32,11 @@ class Violation(AssertionError):
 def require(holds: object, promise: str) -> None:
     if not holds:
         raise Violation(promise)
+
+
+def ample_s(planned_s: float) -> float:
+    """A `timeout_s` with room for slow links."""
+    return max(TIMEOUT_S, 20 * planned_s)
 
 
 def _ignore(holds: object, promise: str) -> None:
@@ -155,7 +164,7 @@ class Job:
         self.workload = workload = workload or network.controller.current.schedule.workload
         self.size, self.can_reform = sum(workload.ranks), can_reform
         self.steps: dict[int, StepData] = {}
-        self._packs, self.priority = packs, priority
+        self._packs, self.priority, self.timeout_s = packs, priority, TIMEOUT_S
         self._rng = np.random.default_rng(network.random.getrandbits(32))
         firsts = np.cumsum((0, *workload.ranks)).tolist()
         self.hosts = [network.hosts[index] for index in workload.hosts]
@@ -179,6 +188,13 @@ class Job:
         if host not in self.lost_hosts:
             for ranks in [own] if self.network.random.random() < 0.7 else [(r,) for r in own]:
                 self.clients.append(self.make_client(host, ranks))
+
+    def allow(self, timeout_s: float) -> Job:
+        """As if its ranks had passed this `timeout_s`."""
+        self.timeout_s = timeout_s
+        for client in self.clients:
+            client.set_timeouts()
+        return self
 
     def make_client(self, host: Host, ranks: tuple) -> Client:
         return Client(self, host, ranks)
@@ -283,18 +299,32 @@ class Client:
         self.failure, self.failed_s, self.joined_s = "", None, job.network.now
         self.certain, self.blamed, self.resumable = False, (), False
         self.tamper = lambda calls: calls
+        self.cause = Cause()  # of its failure
+        self.made_s: dict[int, float] = {}  # when it first called each step
+        self.ended_s: dict[int, float] = {}  # and when that returned or raised
         self.holds = self.gone = self._watches_tables = False
         self.frozen_s = self.gives_up_s = inf
         self._alive_s = self._asked_s = job.network.now
         job.running.add(self)
-        self.group = host.node.attach(
-            self, job.membership, ranks, job.arrival_timeout_s, job.can_reform, None, job.priority
-        )
+        options = job.can_reform, None, job.priority, job.timeout_s
+        self.group = host.node.attach(self, job.membership, ranks, job.arrival_timeout_s, *options)
         self._call_soon()
 
     @property
     def member(self):
         return self.group.member
+
+    @property
+    def keeps_time(self) -> bool:
+        """Whether it has run all along. This kind of client stands still with its host."""
+        return self.frozen_s == inf and not self.host.has_paused
+
+    def leads(self, number: int) -> bool:
+        """Whether that step's call has another, as it tells the agent."""
+        return any(each.leads for each in self.tamper([SimpleNamespace(step=number, leads=False)]))
+
+    def set_timeouts(self) -> None:
+        self.group.set_timeouts(self, Timeouts(self.job.arrival_timeout_s, self.job.timeout_s))
 
     def leave(self) -> None:
         if not self.gone:
@@ -355,7 +385,7 @@ class Client:
         self.decided(number)
         step = self.job.steps[number]
         self.job.require_witnesses(step)
-        step.committed_s[self.ranks[0]] = self.job.network.now
+        step.committed_s[self.ranks[0]] = self.ended_s[number] = self.job.network.now
         self.number, self.holds = number + 1, False
         if self.number < self.job.step_count:
             self._call_soon()
@@ -367,11 +397,14 @@ class Client:
     def all_called(self, number: int) -> None:
         pass
 
-    def failed(self, reason: str, certain: bool, unreachable: tuple, resumable=False, *_) -> None:
+    def failed(
+        self, reason: str, certain: bool, unreachable: tuple, resumable=False, *rest
+    ) -> None:
         if self in self.job.running:
             self.certain, self.blamed, self.resumable = certain, unreachable, resumable
             self.job.running.remove(self)
             self.failure, self.failed_s = reason, self.job.network.now
+            self.ended_s[self.number], self.cause = self.failed_s, rest[-1] if rest else Cause()
             if (certain or not self.holds) and (step := self.job.steps.get(self.number)):
                 self.job.require(not step.decided, "a step both committed and failed for certain")
                 step.failed_for_certain = True
@@ -393,6 +426,7 @@ class Client:
     def _call(self) -> None:
         until = min(self.number + self.job.queued, self.job.step_count)
         while self._made < until and self.job.network.now < self.frozen_s:
+            self.made_s.setdefault(self._made, self.job.network.now)
             self._made += 1
             self.call(self._made - 1)
 

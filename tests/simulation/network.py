@@ -265,7 +265,7 @@ class Host:
         self._epoch_s, self._drift = network.random.uniform(0, 1e5), network.random.gauss(1, 1e-4)
         self._backlog: list | None = None
         self.node: Node | None = None
-        self._frozen = False
+        self._frozen = self.has_paused = False
         self.turns = self.datagrams_sent = 0
         self.start()
 
@@ -285,6 +285,7 @@ class Host:
 
     def pause(self, for_good: bool = False) -> None:
         self._backlog, self._frozen = self._backlog or [], self._frozen or for_good
+        self.has_paused = True
 
     def resume(self, for_good: bool = False) -> None:
         if self._frozen and not for_good:

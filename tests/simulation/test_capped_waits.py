@@ -8,7 +8,8 @@ import pytest
 
 from tests.open_bugs import still_open
 from tests.simulation import experts
-from tests.simulation.job import Controller, Job, Version, require
+from tests.simulation.default_timeout import also_at_the_default
+from tests.simulation.job import Controller, Job, Version, ample_s, require
 from tests.simulation.network import Network
 from timeweave.model.experts import Experts
 from timeweave.model.topology import Host, Link, Switch, Topology
@@ -42,16 +43,20 @@ def failures(jobs):
     return {client.failure for job in jobs for client in job.clients}
 
 
+@also_at_the_default
 def test_a_pause_between_two_frames_only_slows_the_steps():
-    network = (jobs := crowd(80, "one way"))[0].network
+    jobs = [job.allow(ample_s(80)) for job in crowd(80, "one way")]
+    network = jobs[0].network
     network.at(20, network.hosts[0].pause)
     network.at(34, network.hosts[0].resume)
     assert failures(jobs) == {""}
 
 
+@also_at_the_default
 def test_groups_that_need_under_20_s_for_a_frame_each_keep_to_the_ceiling():
     network = capped_pair()
     jobs = [Job(network, 2, lambda _: CEILING // 4, group=f"world/{n}") for n in range(72)]
+    jobs = [job.allow(ample_s(len(jobs))) for job in jobs]
     assert failures(jobs) == {""}
     assert 0.8 < len(jobs) / max(job.steps[1].duration_s for job in jobs) < 1.15
 
@@ -72,11 +77,13 @@ def test_the_datagrams_of_many_small_dispatches_keep_to_the_ceiling_too(monkeypa
 
 
 @pytest.mark.parametrize(("count", "token_bytes"), [(60, 28 << 10), (12, 112 << 10)])
+@also_at_the_default
 def test_tokens_that_are_larger_than_a_frame_fail_no_step(monkeypatch, count, token_bytes):
     monkeypatch.setattr(experts, "EXPERTS", kind := Experts(2, 2, 1, token_bytes))
     network = capped_pair(size=kind.size(2), varying=True, experts=kind)
     groups = (f"world/{n}" for n in range(count))
     jobs = [experts.TokenJob(network, 1, lambda _: "dispatch", group=it) for it in groups]
+    jobs = [job.allow(ample_s(count * token_bytes / CEILING)) for job in jobs]
     assert failures(jobs) == {""}
 
 

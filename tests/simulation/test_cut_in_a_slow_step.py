@@ -1,10 +1,11 @@
-"""A slowed step that is left to finish still fails in time for a cut with no way round."""
+"""A slowed step with an ample timeout still fails in time for a cut with no way round."""
 
 from itertools import combinations
 
 import pytest
 
-from tests.simulation.job import Controller, Job, Version
+from tests.simulation.default_timeout import also_at_the_default
+from tests.simulation.job import Controller, Job, Version, ample_s
 from tests.simulation.network import Network
 from tests.simulation.test_promises import finish
 from timeweave.model.topology import Host, Link, Topology
@@ -29,7 +30,7 @@ def slowed_mesh() -> Job:
     workload = Workload(topology, "all-to-all", hosts, (1,) * HOSTS, size, no_relay=hosts)
     network = Network(topology, 1, Controller(Version(plan(workload)[0], "planned")))
     network.queue_bytes = 32 << 10
-    job = Job(network, 1, lambda _: BLOCK)
+    job = Job(network, 1, lambda _: BLOCK).allow(ample_s(5))
     for cable in SLOWED:
         scale(job, cable, 0.09)
     network.run(CUT_S)
@@ -37,6 +38,7 @@ def slowed_mesh() -> Job:
 
 
 @pytest.mark.parametrize("cable", SLOWED, ids=str)
+@also_at_the_default
 def test_a_cut_is_reported_while_other_hosts_still_send(cable):
     scale(job := slowed_mesh(), cable, 0)
     for error in finish(job):
@@ -44,6 +46,7 @@ def test_a_cut_is_reported_while_other_hosts_still_send(cable):
     assert CUT_S + 15 < job.network.now < CUT_S + 30
 
 
+@also_at_the_default
 def test_one_that_heals_costs_only_time():
     scale(job := slowed_mesh(), SLOWED[0], 0)
     job.network.run(CUT_S + 14)

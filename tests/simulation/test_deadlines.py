@@ -8,6 +8,7 @@ from math import inf
 
 import pytest
 
+from tests.simulation.default_timeout import also_at_the_default
 from tests.simulation.job import Client, Job
 from tests.simulation.test_promises import finish, star, start
 from timeweave.model.topology import Link
@@ -19,9 +20,9 @@ HALF_AN_HOUR_S = 1800.0
 
 def stepping(block=64, steps=1 << 30):
     job = start(star(5), "all-to-all", block, steps)
-    job.skew_s = 0.5
+    job.skew_s, job.arrival_timeout_s = 0.5, HALF_AN_HOUR_S
     for client in job.clients:
-        client.group.set_arrival_timeout(client, HALF_AN_HOUR_S)
+        client.set_timeouts()
     return job
 
 
@@ -255,11 +256,12 @@ def test_a_slowed_step_finishes_or_fails_within_thirty_seconds_of_slowing(factor
     assert factor < 0.2 or not any(errors)
 
 
-def test_a_long_step_that_drops_to_a_trickle_fails_within_thirty_seconds_of_that():
+@also_at_the_default
+def test_a_long_step_that_drops_to_a_trickle_fails_within_its_timeout():
     job = start(star().slowed(100), "all-to-all", 1 << 16)  # planned for 80 s
-    job.network.at(40, partial(slow_down, job, 3, 0.01))
-    assert all(finish(job))
-    assert job.network.now < 70
+    job.allow(160).network.at(40, partial(slow_down, job, 3, 0.01))
+    assert all("too slow" in error for error in finish(job))
+    assert job.network.now < 160
 
 
 @pytest.mark.parametrize("victim", [0, 3])

@@ -7,10 +7,10 @@ from functools import partial
 
 import pytest
 
-from tests.open_bugs import still_open
 from tests.simulation.crawling import run_crawling
+from tests.simulation.default_timeout import also_at_the_default
 from tests.simulation.healing import LongCall, crawl, run_healing
-from tests.simulation.job import Job, Version, require
+from tests.simulation.job import Job, Version, ample_s
 from tests.simulation.test_deadlines import cut_off, drop_large_packets, slow_down
 from tests.simulation.test_promises import finish, star, start
 from tests.simulation.timed import freeze_host
@@ -19,23 +19,26 @@ from timeweave.protocol.exchange.step import Step
 
 
 @pytest.mark.parametrize("paused", [0, 2])
+@also_at_the_default
 def test_a_short_pause_over_the_29th_second_costs_a_slowed_step_only_time(paused):
-    job = LongCall(6)  # so its limit is 120 s
+    job = LongCall(6, is_ample=True)
     job.at(0, slow_down, 3, 0.16)
     job.pause(paused, 24, 8)
     assert not job.errors()
 
 
 @pytest.mark.parametrize("paused", [0, 2])
+@also_at_the_default
 def test_so_does_a_second_pause_in_a_long_step(paused):
-    job = LongCall(6)
+    job = LongCall(6, is_ample=True)
     job.pause(3, 1, 14)
     job.pause(paused, 18, 14)
     assert not job.errors()
 
 
+@also_at_the_default
 def test_two_pauses_late_in_a_long_step_cost_only_time():
-    job = LongCall(8)
+    job = LongCall(8, is_ample=True)
     job.pause(1, 6.5, 12.5)
     job.pause(2, 18, 12.5)
     assert not job.errors()
@@ -69,8 +72,9 @@ def test_so_are_those_whose_last_words_came_late():
 
 
 @pytest.mark.parametrize("paused", [0, 2])
+@also_at_the_default
 def test_a_port_that_has_healed_does_not_make_a_pause_in_the_next_step_fatal(paused):
-    job = LongCall(2, steps=2)
+    job = LongCall(2, steps=2, is_ample=True)
     job.slow(3, 0, 13, 0.04)
     job.network.run(job.began_s + 30, lambda: 2 in job.moved_s)
     job.stall(paused, job.network.now + 1, 13)
@@ -98,9 +102,9 @@ def test_a_new_plan_that_allows_for_a_slow_link_does_not_lift_the_limit():
         lambda: job.clients[0].group and job.clients[0].group.root.round.own_planned_s,
     )
     job.network.run(job.network.now + 1)
-    step, pace = (group := job.clients[0].group).root.round, group.context.carried.pace
-    job.network.close()
-    assert pace.planned_s < 2 < 20 < step.own_planned_s
+    assert job.clients[0].group.root.round.own_planned_s > 20
+    errors = job.errors()
+    assert len(errors) == 5 and all(at_s < 30 and "too slow" in error for at_s, error in errors)
 
 
 @pytest.mark.parametrize("slowed", [0, 2])
@@ -130,8 +134,9 @@ def test_a_step_that_was_set_to_finish_keeps_its_date_through_a_restart(at_s):
 
 
 @pytest.mark.parametrize("paused", [0, 2])
+@also_at_the_default
 def test_a_port_that_healed_during_a_restart_does_not_make_a_later_pause_fatal(paused):
-    job = LongCall(6)
+    job = LongCall(6, is_ample=True)
     job.slow(3, 0, 15, 0.02)
     job.restart(3, job.began_s + 10, 4)
     job.network.run(job.began_s + 30, lambda: job.membership.generation)
@@ -139,8 +144,9 @@ def test_a_port_that_healed_during_a_restart_does_not_make_a_later_pause_fatal(p
     assert not job.errors()
 
 
-def test_a_connection_that_starves_in_a_spared_step_has_its_turn(monkeypatch):
-    job, real = LongCall(4), Step.deaf_peers
+@also_at_the_default
+def test_a_connection_that_starves_in_a_slow_step_has_its_turn(monkeypatch):
+    job, real = LongCall(4, is_ample=True), Step.deaf_peers
     job.at(0, slow_down, 3, 0.09)
 
     def starving(step, for_s):
@@ -160,13 +166,15 @@ def test_a_call_of_two_steps_behind_a_crawling_port_fails_in_time():
 
 
 @pytest.mark.parametrize("seed", [0, 27, 28, 53, 78, 85, 216, 246])
-def test_so_does_one_behind_a_port_that_crawls_one_way_unless_it_can_finish(seed):
-    run_crawling(seed)
+@pytest.mark.parametrize("is_ample", [True, False])
+def test_so_does_one_behind_a_port_that_crawls_one_way_unless_it_can_finish(seed, is_ample):
+    run_crawling(seed, is_ample)
 
 
+@also_at_the_default
 def test_a_rerun_is_not_judged_by_a_host_that_is_due_little(monkeypatch):
     """Its one small frame has its turn last."""
-    job, real = LongCall(2), Step.progress.fget
+    job, real = LongCall(2, is_ample=True), Step.progress.fget
 
     def is_quiet(step):
         return step is job.clients[4].group.member.step
@@ -179,9 +187,11 @@ def test_a_rerun_is_not_judged_by_a_host_that_is_due_little(monkeypatch):
     assert not job.errors()
 
 
+@also_at_the_default
 def test_calls_that_share_a_port_have_its_time_between_them():
     first = start(star(3), "all-to-all", 190_000)  # planned for 1.6 s
     jobs = [first, *(Job(first.network, 1, first._shape, group=f"world/0.{n}") for n in range(25))]
+    jobs = [job.allow(ample_s(1.6 * len(jobs))) for job in jobs]
     assert not any(error for job in jobs for error in finish(job))
     assert first.network.now > 38
 
@@ -195,9 +205,9 @@ def test_nor_does_their_slow_pace_hide_a_host_that_frames_do_not_reach():
     assert network.now < 40
 
 
-@still_open("it looks like slow links", "^it failed in time: .*too slow")
+@also_at_the_default
 def test_a_step_whose_agents_are_short_of_processor_time_is_left_to_finish():
-    job = LongCall(1)
+    job = LongCall(1).allow(300)
     free_s = dict.fromkeys(job.hosts, 0.0)
 
     def push_slowly(host, push, handle, data):
@@ -208,13 +218,12 @@ def test_a_step_whose_agents_are_short_of_processor_time_is_left_to_finish():
 
     for host in job.hosts:
         host.pump.push = partial(push_slowly, host, host.pump.push)
-    errors = job.errors()
-    assert all(after_s <= 30 for after_s, _ in errors)
-    require(not errors, f"it failed in time: {errors}")
+    assert not job.errors()
 
 
+@also_at_the_default
 def test_a_rolling_restart_fails_no_step_that_is_too_long_to_end_between_two():
-    job = LongCall(10)
+    job = LongCall(10, is_ample=True)
     job.roll(1, 8, 1, 1)
     assert not job.errors()
 
@@ -222,3 +231,8 @@ def test_a_rolling_restart_fails_no_step_that_is_too_long_to_end_between_two():
 @pytest.mark.parametrize("seed", range(20))
 def test_no_story_of_troubles_that_pass_breaks_a_promise(seed):
     run_healing(seed)
+
+
+@also_at_the_default
+def test_nor_do_two_pauses_in_a_call_of_two_steps():
+    run_healing(6)

@@ -9,8 +9,9 @@ from unittest.mock import Mock
 import pytest
 
 from tests.open_bugs import still_open
+from tests.simulation.default_timeout import also_at_the_default
 from tests.simulation.healing import LongCall
-from tests.simulation.job import Job, require
+from tests.simulation.job import Job, ample_s, require
 from tests.simulation.luck import with_any_luck
 from tests.simulation.test_deadlines import FAULT_S as STEPPING_S
 from tests.simulation.test_deadlines import (
@@ -316,28 +317,28 @@ def test_one_whose_second_step_would_pass_its_limit_fails_in_its_first():
 
 
 @pytest.mark.parametrize("factor", [0.08, 0.09])
+@also_at_the_default
 def test_a_trunk_that_keeps_both_steps_inside_their_limits_fails_neither(factor):
     errors, after_s = slowed_call_of_two_steps(0, factor, across_a_trunk(), 4, queue_kib=256)
     assert not any(errors) and after_s > 55
 
 
-@still_open("a connection starves behind so short a queue", "^it failed inside its limit")
 @with_any_luck
+@also_at_the_default
 def test_nor_does_one_with_a_short_queue():
     for factor in 0.08, 0.09:
-        errors, after_s = slowed_call_of_two_steps(0, factor, across_a_trunk(), 4)
-        assert not any(errors) or after_s < 30
+        errors, _ = slowed_call_of_two_steps(0, factor, across_a_trunk(), 4)
         require(not any(errors), f"it failed inside its limit: {errors}")
 
 
-@still_open("a connection's wait is timed from its own starving", "^the error came late")
+@pytest.mark.parametrize(("timeout_s", "words"), [(30, "too long"), (40, "too slow")])
 @with_any_luck
-def test_a_long_call_across_a_crawling_trunk_fails_in_time():
-    job = start(two_racks(GBPS), "all-to-all", 1_190_000)  # planned for 19 s
+def test_a_long_call_across_a_crawling_trunk_fails_in_time(timeout_s, words):
+    job = start(two_racks(GBPS), "all-to-all", 1_190_000).allow(timeout_s)  # planned for 19 s
     job.network.queue_bytes = 16 << 10
     slow_down(job, 4, 0.035)
-    assert all("too slow" in error for error in finish(job))
-    require(job.network.now < 30, f"the error came late, after {job.network.now:.1f} s")
+    assert all(words in error for error in finish(job))
+    require(job.network.now < timeout_s, f"the error came late, after {job.network.now:.1f} s")
 
 
 def two_racks(trunk_gbps: float) -> Topology:
@@ -349,7 +350,7 @@ def two_racks(trunk_gbps: float) -> Topology:
 
 def across_a_trunk() -> Job:
     """Planned for 2.4 s. The trunk is as full as the ports."""
-    return start(two_racks(GBPS * 4 / 3), "all-to-all", 200_000, steps=3)
+    return start(two_racks(GBPS * 4 / 3), "all-to-all", 200_000, steps=3).allow(2 * ample_s(2.4))
 
 
 def slowed_call_of_two_steps(
@@ -383,15 +384,10 @@ def test_a_slowed_step_that_loses_a_host_fails_within_thirty_seconds_of_slowing(
     assert job.network.now < 30
 
 
-TOO_LATE = still_open("that loss cannot be noticed in time", "^the error came late")
-
-
-@pytest.mark.parametrize(
-    ("victim", "at_s", "seed"), [pytest.param(2, 29.5, None, marks=TOO_LATE), (0, 24, 13)]
-)
+@pytest.mark.parametrize(("victim", "at_s", "seed"), [(2, 29.5, None), (0, 24, 13)])
 @with_any_luck
 def test_so_does_one_that_loses_it_just_before_they_end(victim, at_s, seed):
-    """In the second, the root's last words reach the slow host late, so the others must tell it."""
+    """In the second, the root's last words reach the slow host late."""
     job = start(star(), "all-to-all", 170_000)
     if seed:
         job.network.random.seed(seed)
@@ -415,8 +411,9 @@ def test_a_blamed_host_behind_a_full_queue_is_told_again():
     assert run_timed(138) == "failed in time"
 
 
+@also_at_the_default
 def test_a_pause_costs_only_time_in_a_long_step_that_has_not_slowed():
-    job = start(star().slowed(100), "all-to-all", 1 << 15)  # planned for 40 s
+    job = start(star().slowed(100), "all-to-all", 1 << 15).allow(ample_s(40))  # planned for 40 s
     stall(job, 2, 20 - STEPPING_S, 34 - STEPPING_S)
     assert not any(finish(job))
 
@@ -452,8 +449,9 @@ def test_a_pause_that_begins_late_in_a_restart_costs_no_error():
 
 
 @pytest.mark.parametrize(("restarted", "paused"), [(3, 1), (0, 1)])
+@also_at_the_default
 def test_nor_does_a_long_one_if_the_resumption_had_found_its_host_in_reach(restarted, paused):
-    job = LongCall(6)  # a short call would have had its 30 s
+    job = LongCall(6, is_ample=True)
     job.restart(restarted, job.began_s, 20)
     job.network.run(job.began_s + 10, lambda: job.clients[paused].resume_by_s < inf)
     stopped_s = job.network.now
@@ -499,8 +497,9 @@ def test_a_rolling_restart_does_not_put_off_the_arrival_timeout():
     assert last_failure_s(job) < 30
 
 
+@also_at_the_default
 def test_a_restart_that_is_over_does_not_make_a_later_pause_fatal():
-    job = TimedJob(block=1 << 18)  # planned for 4 s
+    job = TimedJob(block=1 << 18).allow(ample_s(4))  # planned for 4 s
     job.network.run(FAULT_S - 1)
     job.network.run(FAULT_S + 5, lambda: any(c.member.step for c in job.clients[:1]))
     began_s = job.network.now

@@ -2,6 +2,7 @@
 
 from tests.open_bugs import still_open
 from tests.simulation.crawling import slow_port
+from tests.simulation.default_timeout import also_at_the_default
 from tests.simulation.healing import LongCall, crawl
 from tests.simulation.history import run_history
 from tests.simulation.job import require
@@ -18,21 +19,19 @@ def test_a_reform_beside_a_dead_spine_leaves_out_no_host_under_any_hash():
         require(not unreached(IgnoredPorts, seed), f"seed {seed} leaves out a healthy host")
 
 
-@still_open("no frame is answered between them, so they seem one silence", "^the call failed")
 @with_any_luck
+@also_at_the_default
 def test_two_pauses_of_12_s_that_are_under_a_second_apart_cost_only_time():
-    job = LongCall(4, seed=5)
+    job = LongCall(4, seed=5, is_ample=True)
     job.pause(2, 3.36, 12)
     job.pause(2, 15.96, 12)
     require(not job.errors(), "the call failed")
 
 
-@still_open(
-    "the call keeps the slow port's date until its next try has moved well", "^the call failed"
-)
 @with_any_luck
+@also_at_the_default
 def test_a_pause_costs_only_time_after_a_port_has_healed_during_a_restart():
-    job = LongCall(4, seed=34)
+    job = LongCall(4, seed=34, is_ample=True)
     job.slow(4, 0, 8, 0.02)
     job.restart(0, job.began_s + 4, 7)
     job.network.run(job.began_s + 60, lambda: job.membership.generation)
@@ -40,9 +39,6 @@ def test_a_pause_costs_only_time_after_a_port_has_healed_during_a_restart():
     require(not job.errors(), "the call failed")
 
 
-@still_open(
-    "the news waits in that queue, and the host's own timer ends too late", "^the error came late"
-)
 @with_any_luck
 def test_a_host_behind_a_queue_of_8_s_hears_in_time_after_a_long_restart():
     job = LongCall(2, seed=21, queue_kib=160)
@@ -72,28 +68,24 @@ def test_a_host_that_cannot_send_large_packets_is_blamed_with_no_third_agent():
     require(job.clients[0].blamed == ("h1",), "its peer is blamed")
 
 
-@still_open("so short a queue loses most of what is sent", "^the error came late|^it failed inside")
 @with_any_luck
 def test_a_step_behind_a_slow_port_with_a_short_queue_fails_neither_late_nor_inside_its_limit():
-    def errors(planned_s, host, factor):
-        job = LongCall(planned_s, seed=15, queue_kib=16)
+    def errors(planned_s, host, factor, is_ample):
+        job = LongCall(planned_s, seed=15, queue_kib=16, is_ample=is_ample)
         job.at(0.8, slow_down, host, factor)
         return job.errors()
 
-    require(all(at_s <= 30.8 for at_s, _ in errors(2, 0, 0.045)), "the error came late")
-    require(not errors(4, 3, 0.07), "it failed inside its limit")
+    require(all(at_s <= 30.8 for at_s, _ in errors(2, 0, 0.045, False)), "the error came late")
+    require(not errors(4, 3, 0.07, True), "it failed inside its limit")
 
 
-@still_open(
-    "a long call's date trails 16 s behind its last good progress",
-    "^it failed while the dip lasted",
-)
 @with_any_luck
+@also_at_the_default
 def test_a_dip_of_one_sender_fails_no_long_call_before_22_s():
-    job = LongCall(12, queue_kib=32)
+    job = LongCall(12, queue_kib=32, is_ample=True)
     job.at(9, slow_port, 2, (0,), 0.015)
     job.at(9 + 21, slow_port, 2, (0,), 1)
-    require(all(at_s > 9 + 22 for at_s, _ in job.errors()), "it failed while the dip lasted")
+    require(not job.errors(), "it failed while the dip lasted")
 
 
 @still_open("on a few courses, no frame reaches some peer for 24 s", "^a harmless fault failed")

@@ -10,7 +10,8 @@ import pytest
 
 from tests.graphs import random_workload
 from tests.simulation import network as simulated
-from tests.simulation.job import Controller, Job, Version
+from tests.simulation.default_timeout import also_at_the_default
+from tests.simulation.job import Controller, Job, Version, ample_s
 from tests.simulation.network import Network
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
@@ -209,8 +210,9 @@ def test_a_link_too_slow_even_for_heartbeats_is_named_to_all(factor, at_s):
     assert all("too slow" in error and "h3->s" in error for error in errors), errors
 
 
+@also_at_the_default
 def test_a_slow_healthy_step_is_not_killed_and_sends_nothing_twice():
-    job = start(star().slowed(100), "all-to-all", 1 << 16)
+    job = start(star().slowed(100), "all-to-all", 1 << 16).allow(ample_s(80))
     assert not any(finish(job))
     assert job.steps[0].duration_s > 75
     assert [host.node.site.recent.counters.resends for host in job.hosts] == [0] * 4

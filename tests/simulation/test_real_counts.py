@@ -7,7 +7,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.simulation.job import Client, Controller, Job, Version
+from tests.simulation.default_timeout import also_at_the_default
+from tests.simulation.job import Client, Controller, Job, Version, ample_s
 from tests.simulation.network import Network
 from tests.simulation.test_deadlines import slow_down
 from tests.simulation.test_direct import on_a_star, subgroup
@@ -19,16 +20,18 @@ from timeweave.protocol.agree import limits
 
 
 @pytest.mark.parametrize("seed", [None, 4, 14])
+@also_at_the_default
 def test_a_gather_at_its_ports_full_rate_is_not_too_slow(seed):
     counts = np.zeros((28, 28), np.int64)
     counts[:, 1] = 170_000  # 46 s in all
-    job = start(star(28).slowed(10), "all-to-all", 1500, shape=lambda _: counts)
+    job = start(star(28).slowed(10), "all-to-all", 1500, shape=lambda _: counts).allow(ample_s(46))
     if seed:
         job.network.random.seed(seed)
     assert not any(finish(job))
     assert job.network.now > 40
 
 
+@also_at_the_default
 def test_nor_are_counts_that_all_cross_one_slow_link():
     names = [f"h{i}" for i in range(27)]
     links = [Link(name, "ab"[i > 1], GBPS, 100) for i, name in enumerate(names)]
@@ -37,7 +40,7 @@ def test_nor_are_counts_that_all_cross_one_slow_link():
     counts = np.zeros((27, 27), np.int64)
     counts[2:, 1] = 360_000  # 45 s in all
     topology = Topology(hosts, tuple(links), (Switch("a"), Switch("b")))
-    job = start(topology, "all-to-all", 1000, shape=lambda _: counts)
+    job = start(topology, "all-to-all", 1000, shape=lambda _: counts).allow(ample_s(45))
     assert not any(finish(job))
     assert job.network.now > 40
 

@@ -6,17 +6,16 @@ from math import inf
 
 import pytest
 
-from tests.open_bugs import still_open
 from tests.simulation import test_deadlines
 from tests.simulation.crawling import slow_port
+from tests.simulation.default_timeout import also_at_the_default, require_the_rule
 from tests.simulation.healing import LongCall, crawl
-from tests.simulation.job import Version, require
+from tests.simulation.job import Version, ample_s, require
 from tests.simulation.luck import with_any_luck
 from tests.simulation.test_deadlines import cut_off, drop_large_packets, freeze_rank, slow_down
 from tests.simulation.test_promises import finish, line, start
 from tests.simulation.timed import freeze_host
 from timeweave.plan.api import plan
-from timeweave.protocol.agree.trickle import step_limit_s
 
 
 def last_error_s(job: LongCall) -> float:
@@ -41,7 +40,7 @@ def test_a_short_call_stays_short_on_a_plan_that_allows_for_its_slow_port():
     [(2, 0, 0.031, 3, 0.2, 17), (2, 2, 0.016, 4, 0.1, 19), (4, 2, 0.026, 0, 4.4, 14)],
 )
 @pytest.mark.parametrize("seed", range(4))
-def test_a_long_restart_does_not_get_a_crawling_step_spared(
+def test_a_long_restart_gives_a_crawling_step_no_more_time(
     seed, planned_s, slowed, factor, restarted, at_s, gap_s
 ):
     job = LongCall(planned_s, seed, queue_kib=32)
@@ -73,7 +72,7 @@ def test_a_root_that_pauses_and_is_then_lost_forgets_no_fault(
     ("planned_s", "queue_kib", "slowed", "factor", "at_s"),
     [(3, 32, 2, 0.1, 20), (4, 128, 1, 0.085, 34), (6, 128, 0, 0.068, 65)],
 )
-def test_a_port_that_slows_again_fails_a_spared_step_in_time(
+def test_a_port_that_slows_again_fails_a_slowed_step_in_time(
     planned_s, queue_kib, slowed, factor, at_s
 ):
     job = LongCall(planned_s, queue_kib=queue_kib)
@@ -82,22 +81,14 @@ def test_a_port_that_slows_again_fails_a_spared_step_in_time(
     require(last_error_s(job) < at_s + 30, "the error came late")
 
 
-def fails_in_time_if_slowed_again(at_s: float) -> bool:
-    job = LongCall(4, steps=2, queue_kib=32)
+@pytest.mark.parametrize("at_s", [30, 50], ids=["in the first step", "between two steps"])
+@also_at_the_default
+def test_a_port_that_slows_again_fails_a_call_of_two_steps_in_time(at_s):
+    job = LongCall(4, steps=2, queue_kib=32, is_ample=True)
     job.at(0, slow_port, 3, (1,), 0.1)
     job.at(at_s, slow_port, 3, (1,), 0.02)
-    errors = job.errors(4000)
-    return bool(errors) and at_s < errors[-1][0] < at_s + 30
-
-
-def test_so_does_one_that_slows_again_in_the_first_of_two_steps():
-    assert fails_in_time_if_slowed_again(30)
-
-
-@still_open("each step is judged by itself", "^it did not fail in time")
-@with_any_luck
-def test_a_port_that_slows_again_between_two_steps_fails_the_call_in_time():
-    require(fails_in_time_if_slowed_again(50), "it did not fail in time")
+    assert len(job.errors(4000)) == 5
+    require_the_rule(job)
 
 
 def test_the_slow_start_of_a_second_step_is_no_second_slowing():
@@ -107,8 +98,9 @@ def test_the_slow_start_of_a_second_step_is_no_second_slowing():
 
 
 @pytest.mark.parametrize("paused", [0, 1, 3])
+@also_at_the_default
 def test_nor_is_a_pause(paused):
-    job = LongCall(6)
+    job = LongCall(6, is_ample=True)
     job.at(0, slow_down, 1, 0.1)
     job.pause(paused, 34, 14.5)
     assert not job.errors()
@@ -128,7 +120,7 @@ def test_the_end_of_the_healthy_traffic_is_no_second_fault():
 
 
 def test_a_step_behind_a_slow_sender_ends_by_its_limit():
-    assert behind_a_slow_sender()[0] < step_limit_s(6) + 30
+    assert behind_a_slow_sender()[0] < ample_s(6) + 30
 
 
 def behind_paused_relays(
@@ -151,14 +143,12 @@ def test_a_heartbeat_that_a_paused_relay_held_dates_no_fault_late():
     assert behind_paused_relays(test_deadlines.freeze_host, 10, *pauses) < 30
 
 
-@still_open("nobody has yet noticed the freeze", "^the error came late")
 def test_nor_does_a_relay_that_pauses_just_after_a_rank_has_frozen():
     for tenths in range(100, 110):
         after_s = behind_paused_relays(freeze_rank, 9.8, (1, 1.98, 16.2), at_s=tenths / 10)
         require(after_s < 30, "the error came late")
 
 
-@still_open("the first step hardly needs that port", "^the error came late")
 @with_any_luck
 def test_a_port_that_all_but_stops_late_in_a_slow_first_step_fails_the_call_in_time():
     job = LongCall(4, 12, steps=2)

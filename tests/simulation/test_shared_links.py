@@ -1,12 +1,12 @@
-"""A step's limit allows for the steps that share its links, and for nothing else."""
+"""Steps that share links finish if their timeouts leave room, and otherwise fail in time."""
 
 from functools import partial
 
 import numpy as np
 import pytest
 
-from tests.open_bugs import still_open
-from tests.simulation.job import Controller, Job, Version, require
+from tests.simulation.default_timeout import also_at_the_default
+from tests.simulation.job import Controller, Job, Version, ample_s, require
 from tests.simulation.network import Network
 from tests.simulation.test_deadlines import slow_down
 from tests.simulation.test_promises import GBPS, finish, star, start
@@ -31,13 +31,14 @@ def test_steps_that_only_wait_for_a_late_rank_lift_no_limit():
 
 
 @pytest.mark.parametrize("back_bytes", [0, 2 << 20])
+@also_at_the_default
 def test_a_call_with_counts_has_the_time_that_a_small_relay_buffer_needs(back_bytes):
     hosts = tuple(Host(f"h{n}", relay_buffer_bytes=32 << 10) for n in range(3))
     cable = partial(Link, "h1", gbps=10 * GBPS, latency_us=200_000)
     topology = Topology(hosts, (cable("h0"), cable("h2")))
     version = Version(plan(Workload(topology, "all-to-all", (0, 2), (1, 1), 8192))[0], "planned")
     counts = np.array([[0, 2 << 20], [back_bytes, 0]])
-    job = Job(Network(topology, 1, Controller(version)), 1, lambda _: counts)
+    job = Job(Network(topology, 1, Controller(version)), 1, lambda _: counts).allow(ample_s(103))
     assert not any(finish(job))
     assert job.network.now > 45
 
@@ -48,8 +49,8 @@ class OneVersionForEachJob(Controller):
         super()._answer(group)
 
 
-@still_open("together they flood the trunk", "^steps failed: .'too slow'.$")
 @pytest.mark.parametrize("queue_bytes", [1 << 20, float("inf")])
+@also_at_the_default
 def test_steps_that_share_only_a_trunk_have_its_time_between_them(queue_bytes):
     pairs = 40
     hosts = tuple(Host(f"h{n}") for n in range(2 * pairs))
@@ -65,16 +66,16 @@ def test_steps_that_share_only_a_trunk_have_its_time_between_them(queue_bytes):
         Job(network, 1, lambda _: 400_000, name=it.name, workload=it.schedule.workload)
         for it in versions
     ]
+    jobs = [job.allow(ample_s(1.6 * pairs)) for job in jobs]
     kinds = {error.partition(":")[0] for job in jobs for error in finish(job) if error}
     require(not kinds, f"steps failed: {kinds}")
 
 
-@still_open("each has four times its own limit", "^some passed their limit")
 def test_steps_that_share_a_slow_port_end_by_their_own_limit():
     job = start(star(3), "all-to-all", 200_000, steps=0)  # planned for 1.6 s
     slow_down(job, 1, 0.09)
     jobs = [Job(job.network, 1, job._shape, name=f"job{n}") for n in range(4)]
-    job.network.run(20 * 1.6 + 30)
+    job.network.run(30)
     is_prompt = not any(each.running for each in jobs)
     for each in jobs:
         finish(each)

@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.simulation.job import require
+from tests.simulation.default_timeout import also_at_the_default
+from tests.simulation.job import ample_s, require
 from tests.simulation.test_promises import finish, star, start
 
 
@@ -16,8 +17,9 @@ def test_a_reform_finds_that_a_host_gets_no_large_packets():
     require(contact.reached is False, "the reform would admit it, and fail the next step too")
 
 
+@also_at_the_default
 def test_an_all_gather_blames_the_host_that_gets_none():
-    job = start(star().slowed(300), "all-gather", 15000)
+    job = start(star().slowed(300), "all-gather", 15000).allow(ample_s(54))
     victim = job.hosts[-1]
     job.network.largest[job.network.fabric.table.links_in[victim.index][0]] = 1500
     assert all(finish(job))

@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import pytest
 
+from tests.simulation.default_timeout import also_at_the_default
 from tests.simulation.history import run_history, versions
-from tests.simulation.job import Controller, Job
+from tests.simulation.job import Controller, Job, ample_s
 from tests.simulation.network import Network
 from tests.simulation.test_promises import finish, star, start
 from timeweave.model.topology import Host, Link, Switch, Topology
-from timeweave.protocol.agree.limits import STEP_LIMIT_S
+from timeweave.protocol.agree.limits import TIMEOUT_S
 
 
 @pytest.mark.parametrize("storm", ["resets", "corruption"])
@@ -21,7 +22,7 @@ def test_a_storm_leaves_a_step_far_from_its_limit(workload, storm):
     job = Job(network, 3, lambda _: 509)
     network.run(200, lambda: not job.running)
     assert [client.failure for client in job.clients if client.failure] == []
-    assert max(step.duration_s for step in job.steps.values()) < STEP_LIMIT_S / 4
+    assert max(step.duration_s for step in job.steps.values()) < TIMEOUT_S / 4
 
 
 @pytest.mark.parametrize("seed", [110399, 130939, 204377])
@@ -54,8 +55,9 @@ def test_a_relay_that_has_restarted_takes_over_from_one_that_freezes(gap_s, rela
     assert max(step.duration_s for step in job.steps.values()) < 10
 
 
+@also_at_the_default
 def test_late_answers_do_not_multiply_the_questions():
     """Each late answer to a ping once set off more pings and statuses, which filled the queue."""
-    job = start(star().slowed(100), "all-to-all", 1 << 15)
+    job = start(star().slowed(100), "all-to-all", 1 << 15).allow(ample_s(40))
     assert not any(finish(job))
     assert all(host.datagrams_sent < 6 * job.network.now for host in job.hosts[1:])

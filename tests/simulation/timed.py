@@ -9,7 +9,6 @@ from __future__ import annotations
 from functools import cache, partial
 from math import inf
 from random import Random
-from types import SimpleNamespace
 
 from msgspec.structs import replace
 
@@ -21,7 +20,7 @@ from tests.simulation.test_promises import star
 from timeweave.agent import ipc
 from timeweave.agent.door import PAUSED_ROOT_S, RECOVERY_S, ROOT_WAIT_S
 from timeweave.client.channel import TICK_S
-from timeweave.client.deadline import OVERRUN, Deadline
+from timeweave.client.deadline import Deadline
 from timeweave.client.resuming import RESUME_S
 from timeweave.model.cause import Cause
 from timeweave.model.workload import Workload
@@ -35,7 +34,7 @@ class TimedClient(Client):
     job: TimedJob
 
     def __init__(self, job: TimedJob, host: Host, ranks: tuple) -> None:
-        self.deadline = Deadline(lambda: job.network.now)
+        self.deadline = Deadline(lambda: job.network.now, job.timeout_s)
         self.resume_by_s = inf  # finite while it waits for the next generation
         self.resumed_s = -inf  # when it last did with a step under way, until that commits
         self.is_late, self._all_called, self._heard_s = False, -1, job.network.now
@@ -45,6 +44,10 @@ class TimedClient(Client):
     @property
     def has_calls(self) -> bool:
         return self._made > self.number
+
+    @property
+    def keeps_time(self) -> bool:
+        return self.frozen_s == inf
 
     def _call_soon(self) -> None:
         network = self.job.network
@@ -69,7 +72,7 @@ class TimedClient(Client):
 
     def committed(self, number: int, *_: object) -> None:
         if self in self.job.running:
-            self.deadline.note_commit(self._leads(number))
+            self.deadline.note_commit(self.leads(number))
             self.resumed_s = -inf
             self._hear()
             super().committed(number)
@@ -78,27 +81,33 @@ class TimedClient(Client):
         self,
         left_s: float,
         trouble: str = "",
-        slow_s: float = 0.0,
-        planned_s: float = 0.0,
         ready_s: float = inf,
+        quiet_s: float = inf,
         cause: Cause | None = None,
     ) -> None:
         self._hear()
-        beat = ipc.Beat(left_s, "", trouble, slow_s, planned_s, ready_s, cause)
+        beat = ipc.Beat(left_s, "", trouble, ready_s, quiet_s, cause)
         if self.deadline.note_beat(beat):
             self.give_up("its agent keeps stalling")
 
-    def failed(self, reason: str, certain: bool, unreachable: tuple, resumable=False, *_) -> None:
+    def failed(
+        self, reason: str, certain: bool, unreachable: tuple, resumable=False, *rest
+    ) -> None:
         if not resumable:
-            super().failed(reason, certain, unreachable)
+            super().failed(reason, certain, unreachable, False, *rest)
         elif self in self.job.running:
-            due_s = self.deadline.interrupt(self.has_calls, self._all_called > self.seen)
-            self.resume_by_s = min(due_s, self.job.network.now + RESUME_S)
+            self.deadline.interrupt(self._all_called > self.seen)
+            self.resume_by_s = self.job.network.now + RESUME_S
+
+    def set_timeouts(self) -> None:
+        self.deadline.timeout_s = self.job.timeout_s
+        super().set_timeouts()
 
     def give_up(self, why: str) -> None:
         if self in self.job.running:
-            why = OVERRUN if self.deadline.is_overrun else why
+            why = self.deadline.reason if self.deadline.is_overrun else why
             self.failure, self.failed_s = f"{self.deadline.trouble}; {why}", self.job.network.now
+            self.ended_s[self.number], self.cause = self.failed_s, self.deadline.cause
             says_why = self.deadline.is_overrun or self.deadline.trouble  # as a real client does
             if says_why and self.group:
                 self.host.post(partial(self.group.leave, self, self.failure), self.host.node)
@@ -109,7 +118,7 @@ class TimedClient(Client):
         moving = self._all_called > settled
         self._all_called, self.resume_by_s, self.holds = -1, inf, False
         if settled > self.seen:
-            self.deadline.note_commit(self._leads(settled))
+            self.deadline.note_commit(self.leads(settled))
         had_calls = self._made > settled + 1
         self.seen, self.number, self._made = settled, settled + 1, settled + 1 + had_calls
         clocks = self.deadline.resume(had_calls, moving, contact_s, restarted)
@@ -120,15 +129,11 @@ class TimedClient(Client):
         def attach() -> None:
             timeout_s, membership = job.arrival_timeout_s, job.membership
             self.group = self.host.node.attach(
-                self, membership, self.ranks, timeout_s, True, clocks
+                self, membership, self.ranks, timeout_s, True, clocks, 0, job.timeout_s
             )
             self.call(self.number) if self.has_calls else self._call_soon()
 
         self.host.post(attach, self.host.node)
-
-    def _leads(self, number: int) -> bool:
-        """As its call tells the agent."""
-        return any(each.leads for each in self.tamper([SimpleNamespace(step=number, leads=False)]))
 
     def all_called(self, number: int) -> None:
         self._all_called = number
@@ -143,7 +148,8 @@ class TimedClient(Client):
         network.at(network.now + TICK_S / 5, self._tick)
         if self.resume_by_s < inf:
             lost = any(client.failure for client in self.job.clients)  # as the controllers say
-            if network.now > self.resume_by_s or lost:
+            is_due = self.has_calls and self.deadline.note_resuming(TICK_S)
+            if network.now > self.resume_by_s or lost or is_due:
                 self.give_up("the group could not resume")
         elif self.has_calls and network.now >= self._heard_s + TICK_S:
             self._heard_s = network.now

@@ -8,16 +8,31 @@ import numpy as np
 
 from timeweave.bench.conductor import Attempt
 from timeweave.bench.timeline import Injection
+from timeweave.model.faults import Fault
 
 REPORT_WITHIN_S = 30.0
+AMPLE_S = 86_400.0  # the conductor finds a step that hangs long before
+BOUNDS = 5  # a fallback can be planned for twice the bound, and a call for half of its timeout
+STOPS = ("pause-host", "kill-host", "kill-rack", "partition")  # reported in time at any timeout
+
+
+def timeout_for(faults: Sequence[Fault], bound_s: float | None) -> float:
+    """The `timeout_s` for steps with this bound: ample, unless a slow link may have to fail one."""
+    if all(each.kind in STOPS or each.expect in (None, "complete") for each in faults):
+        return AMPLE_S
+    harmless = (each.factor or 1.0 for each in faults if each.expect == "complete")
+    return max(REPORT_WITHIN_S, BOUNDS * (bound_s or 0.0) / min(harmless, default=1.0))
 
 
 def judge(
-    attempts: Sequence[Attempt], injections: Sequence[Injection], stopped: str = ""
+    attempts: Sequence[Attempt],
+    injections: Sequence[Injection],
+    stopped: str = "",
+    timeout_s: float = REPORT_WITHIN_S,
 ) -> list[str]:
     """Every way in which a run broke a promise or a fault's `expect`.
 
-    `stopped` says why it ended early, if it did.
+    `stopped` says why it ended early, if it did. `timeout_s` is that of its calls.
     """
     problems = []
     silenced = {host for each in injections for host in each.fault.stopped_hosts}
@@ -59,7 +74,8 @@ def judge(
         ]
         heard_s = max((at_s for host, at_s in times_s if host not in paused), default=0)
         fault_s = max(attempt.start_s, *(e.start_s for e in excuses if e.start_s <= heard_s), 0)
-        if heard_s - fault_s > REPORT_WITHIN_S:
+        is_stop = any(each.fault.kind in STOPS for each in excuses)
+        if heard_s - fault_s > (REPORT_WITHIN_S if is_stop else timeout_s):
             problems.append(f"{name}'s failure took {heard_s - fault_s:.1f} s to report")
     problems += [
         f"the {each.fault.kind} at step {each.fault.at_step} should have failed a step"

@@ -27,6 +27,7 @@ class Spec(msgspec.Struct, frozen=True):
     plain_arrays: bool = False
     reproducible: bool = False
     arrival_timeout_s: float = 30.0
+    timeout_s: float = 30.0
     calls: tuple[GroupCall, ...] = ()  # if there are any, they run in place of `traffic`
 
 

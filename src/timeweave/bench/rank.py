@@ -134,6 +134,7 @@ def _play_under_run(player: _Player, sender: TimeweaveSender, spec: Spec) -> Non
         apply,
         on_failure=player.note_failure,
         arrival_timeout_s=spec.arrival_timeout_s,
+        timeout_s=spec.timeout_s,
     )
 
 

@@ -20,7 +20,7 @@ from timeweave.bench.adaptive import LEARNING_STEPS
 from timeweave.bench.bounds import Bounds
 from timeweave.bench.conductor import SETUP_S, Attempt, Conductor, Stopped
 from timeweave.bench.crew import Crew
-from timeweave.bench.judge import judge
+from timeweave.bench.judge import judge, timeout_for
 from timeweave.bench.messages import SPEC_FILE, Spec
 from timeweave.bench.payload import Traffic, element_type
 from timeweave.bench.results import Result
@@ -189,6 +189,7 @@ def run(bed: Testbed, bench: Bench, sender: str = "timeweave") -> Result:
         bounds = Bounds(replace(bench.workload, topology=topology), traffic, widens)
         if bench.mix:
             bounds = mixes.JointBounds(bounds.workload, traffic, widens, bench.mix, bench.dtype)
+        first_bound_s = bounds.of(bench.hosts, bed.rates(), 0) if settings.shaped else None
         spec = Spec(
             sender,
             traffic,
@@ -196,12 +197,12 @@ def run(bed: Testbed, bench: Bench, sender: str = "timeweave") -> Result:
             bench.plain_arrays,
             bench.reproducible,
             arrival_timeout_s=max(30.0, len(bench.hosts) / cores()),
+            timeout_s=timeout_for(bench.faults, first_bound_s),
             calls=mixes.group_calls(bench.mix, folder, bench.dtype, bench.payload)
             if bench.mix
             else (),
         )
         (folder / SPEC_FILE).write_bytes(msgspec.json.encode(spec))
-        first_bound_s = bounds.of(bench.hosts, bed.rates(), 0) if settings.shaped else None
         crew = stack.enter_context(closing(Crew(folder)))
         log = stack.enter_context((folder / "ranks.log").open("ab"))
         if family in baselines.ON_SOCKETS:
@@ -239,16 +240,26 @@ def run(bed: Testbed, bench: Bench, sender: str = "timeweave") -> Result:
                 launch.wait(10)
 
     result = _result(
-        sender, conductor.attempts, timeline, bounds if settings.shaped else None, stopped
+        sender,
+        conductor.attempts,
+        timeline,
+        bounds if settings.shaped else None,
+        stopped,
+        spec.timeout_s,
     )
     result.dtype, result.payload = bench.dtype or traffic.dtype_name, bench.payload
     return result
 
 
 def _result(
-    sender: str, attempts: list[Attempt], timeline: Timeline, bounds: Bounds | None, stopped: str
+    sender: str,
+    attempts: list[Attempt],
+    timeline: Timeline,
+    bounds: Bounds | None,
+    stopped: str,
+    timeout_s: float,
 ) -> Result:
-    problems = judge(attempts, timeline.injections, stopped)
+    problems = judge(attempts, timeline.injections, stopped, timeout_s)
     timed = [attempt for attempt in attempts if attempt.timed]
     bounds_s = _bounds_s(bounds, timed, timeline) if bounds else [None] * len(timed)
     steps = list(map(results.step_result, timed, bounds_s))

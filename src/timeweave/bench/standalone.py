@@ -21,6 +21,7 @@ import timeweave
 from timeweave.bench import results, table
 from timeweave.bench.bounds import Bounds
 from timeweave.bench.conductor import COMMIT_FAILED, MAX_TRIES
+from timeweave.bench.judge import AMPLE_S
 from timeweave.bench.messages import Spec
 from timeweave.bench.payload import DTYPES, Traffic, scaled
 from timeweave.bench.rank import checked_step, timed_step
@@ -189,7 +190,12 @@ def main(
         sender = TimeweaveSender(Spec("timeweave", traffic, (), plain_arrays))
         job, state = _Steps(sender, workload, warm_up), timeweave.State(replicated={})
         timeweave.run(
-            state, job.compute, job.apply, steps=warm_up + steps, arrival_timeout_s=arrival_timeout
+            state,
+            job.compute,
+            job.apply,
+            steps=warm_up + steps,
+            arrival_timeout_s=arrival_timeout,
+            timeout_s=AMPLE_S,
         )
     if not job.leads:
         return

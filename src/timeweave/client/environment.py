@@ -6,12 +6,15 @@ import hashlib
 import os
 import secrets
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
+from timeweave.agent.ipc import MAX_TIMEOUT_S
 from timeweave.errors import InputError
 from timeweave.machine import host_name
+from timeweave.protocol.agree.limits import LEAST_TIMEOUT_S, TIMEOUT_S
 from timeweave.remote.boot import BOOT_ID
 from timeweave.remote.rendezvous import names_in
 from timeweave.remote.statedir import StateDir, is_loopback
@@ -39,6 +42,7 @@ class Identity:
     can_reform: bool = True
     launch_id: str = ""  # empty if the controllers are to draw one
     priority: int = 0
+    timeout_s: float = TIMEOUT_S
 
 
 def _read(parse: Callable[[str], T], *names: str) -> T:
@@ -52,6 +56,16 @@ def _read(parse: Callable[[str], T], *names: str) -> T:
         f"{' or '.join(names)} must be set: start this program with `timeweave launch`, "
         "or with torchrun or srun and TIMEWEAVE_DIR"
     )
+
+
+def read_timeout(seconds: float | None) -> float:
+    """A call's timeout: this one, or else TIMEWEAVE_TIMEOUT_S, or else 30 s. Raises InputError."""
+    name = "TIMEWEAVE_TIMEOUT_S" if seconds is None else "timeout_s"
+    given = (os.environ.get(name) or TIMEOUT_S) if seconds is None else seconds
+    with suppress(TypeError, ValueError):
+        if float(given) >= LEAST_TIMEOUT_S:
+            return min(float(given), MAX_TIMEOUT_S)
+    raise InputError(f"{name} is {given!r}, not a number of at least {LEAST_TIMEOUT_S:g} seconds")
 
 
 def _launch_name(launch_id: str) -> str:

@@ -32,7 +32,7 @@ from timeweave.client.counting import Meant
 from timeweave.client.descendants import Descendant
 from timeweave.client.doubt import last_unwritten
 from timeweave.client.entry import tries_from_entry
-from timeweave.client.environment import Identity, identify
+from timeweave.client.environment import Identity, identify, read_timeout
 from timeweave.client.errors_met import ErrorsMet
 from timeweave.client.experts.calls import TokenCalls
 from timeweave.client.experts.handle import Handle
@@ -118,7 +118,7 @@ def _one_verdict(
     return guarded
 
 
-def _read_timeout(seconds: float) -> float:
+def _read_patience(seconds: float) -> float:
     if not 0 < seconds < float("inf"):
         raise InputError(f"arrival_timeout_s is {seconds}, not a positive number")
     return min(float(seconds), ipc.MAX_TIMEOUT_S)
@@ -148,6 +148,7 @@ def _read_priority(given: int) -> int:
 def connect(
     arrival_timeout_s: float = 30.0,
     *,
+    timeout_s: float | None = None,
     silence_s: float | None = None,
     state_dir: str | os.PathLike[str] | None = None,
     host: str | None = None,
@@ -164,13 +165,18 @@ def connect(
 
     A rank that is later than `arrival_timeout_s`, here or at any call, raises CollectiveError on
     the others. A rank that has restarted can join its launch again only through `timeweave.run`.
+    Once all have made a call, it returns or raises within `timeout_s`: TIMEWEAVE_TIMEOUT_S, or else
+    30. A call that is planned for over half of that raises at once.
     A host or rank that is silent for `silence_s` is lost: TIMEWEAVE_SILENCE_S, or else 20.
     A program that never calls `reform()` may say so, which shortens short calls.
     Where a job's groups share a link, the calls of the one with the higher `priority` go first.
     """
-    patience_s, silence_s = _read_timeout(arrival_timeout_s), _read_silence(silence_s)
+    patience_s, silence_s = _read_patience(arrival_timeout_s), _read_silence(silence_s)
+    timeout_s = read_timeout(timeout_s)
     identity = identify(state_dir, host, job, launch, ranks, size, launch_id)
-    identity = replace(identity, can_reform=can_reform, priority=_read_priority(priority))
+    identity = replace(
+        identity, can_reform=can_reform, priority=_read_priority(priority), timeout_s=timeout_s
+    )
     # Groups that are open at the same time need different names, and the same on every rank.
     taken = {
         group._request.group
@@ -301,8 +307,21 @@ class Group:
 
     @arrival_timeout_s.setter
     def arrival_timeout_s(self, seconds: float) -> None:
-        if (timeout_s := _read_timeout(seconds)) != self.arrival_timeout_s:
-            self._channel.set_arrival_timeout(timeout_s)
+        if (timeout_s := _read_patience(seconds)) != self.arrival_timeout_s:
+            self._channel.set_timeouts(timeout_s, self.timeout_s)
+
+    @property
+    def timeout_s(self) -> float:
+        """How long a call or a message may take once all its ranks have made it. It may be set."""
+        return self._identity.timeout_s
+
+    @timeout_s.setter
+    def timeout_s(self, seconds: float) -> None:
+        if (timeout_s := read_timeout(seconds)) != self.timeout_s:
+            self._identity = replace(self._identity, timeout_s=timeout_s)
+            self._channel.set_timeouts(self.arrival_timeout_s, timeout_s)
+            for route in [each for each in self._subgroups if family_of(each._request.group)]:
+                route.timeout_s = timeout_s
 
     @_one_verdict
     def all_to_all(
@@ -421,7 +440,8 @@ class Group:
         """A group of some of these ranks, in ascending order; None if this process holds none.
 
         It waits for nobody, and only its members need call. It fails and reforms on its own.
-        Its `priority` is as in `connect`, and by default this group's.
+        Its `priority` is as in `connect`, and by default this group's. So is its `timeout_s`,
+        until that is set.
         """
         try:
             # Under a profiler, `tries_from_entry` works only for a function with a closure.
@@ -447,7 +467,7 @@ class Group:
         self._subgroup_counts[digest] += 1
         stem = subgroup_stem(self._channel.seat.first, self.generation)
         group = f"{stem}.{digest}.{self._subgroup_counts[digest]}"
-        channel, timeout_s = self._channel, _read_timeout(timeout_s)
+        channel, timeout_s = self._channel, _read_patience(timeout_s)
         had_failed = channel.failure  # which need not concern the subgroup
         try:
             return self._open_subgroup(

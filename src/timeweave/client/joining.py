@@ -315,7 +315,7 @@ class Seat:
 
     def attachment(self) -> ipc.Attach:
         own, seen = self.identity, max(self.first.generation - self.resumptions, 0)
-        options = self.arrival_timeout_s, own.can_reform, seen, own.priority
+        options = self.arrival_timeout_s, own.can_reform, seen, own.priority, own.timeout_s
         return ipc.Attach(self.membership, own.ranks, *options)
 
     def request(self, failure: str | None = None, **fields: object) -> Join:

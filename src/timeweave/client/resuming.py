@@ -72,10 +72,18 @@ class Resumption:
         alive_s = self.joiner.alive_s
         return self._start_s if alive_s is None else max(alive_s, self._start_s - INHERITED_S)
 
-    def overdue(self, called_s: float | None, due_s: float) -> str:
+    @property
+    def late_s(self) -> float | None:
+        """When it last waited only for ranks that are late. No agent's restart takes so long."""
+        is_late = self.cause and self.cause.kind == "late" and not self.joiner.cut_off
+        is_long = time.monotonic() > self._start_s + RESUME_S
+        return self.joiner.alive_s if is_late and is_long else None
+
+    def overdue(self, called_s: float | None, is_due: bool) -> str:
         """Why it can wait no longer, if so. Ask at every tick.
 
         `called_s` is since when an open call has waited for late ranks, before the restart too.
+        `is_due` says that this call has run out of time.
         """
         agents, members = set(self.joiner.dead_agents), self._seat.membership.members
         if dead := [each.host for each in members if each.incarnation in agents]:
@@ -85,7 +93,7 @@ class Resumption:
         if now_s > self._asked_s + STALL_S:
             self._start_s = now_s
         self._asked_s = now_s
-        if now_s > min(self.silent_since_s + RESUME_S, due_s):
+        if is_due or now_s > self.silent_since_s + RESUME_S:
             if self.cause and self.cause.kind == "late":  # they are alive, and have had no time
                 self._found = Cause("slow")
             return self.problem

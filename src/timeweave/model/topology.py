@@ -80,13 +80,6 @@ class Topology:
         return {host.name: node for host, node in zip(self.hosts, nodes, strict=False)}
 
     @cached_property
-    def is_only_port(self) -> np.ndarray:
-        """Whether each link is part of some host's one cable, and so carries all of its bytes."""
-        is_alone = np.bincount(self.tail, minlength=len(self.names)) == 1
-        is_alone[len(self.hosts) :] = False
-        return is_alone[self.tail] | is_alone[self.head]
-
-    @cached_property
     def wire_rate(self) -> np.ndarray:
         """Bytes a second that each link is said to carry; 0 for a one-way link's absent half."""
         gbps = [(k.gbps, (k.back_gbps or k.gbps) * k.duplex) for k in self.links]

@@ -19,6 +19,7 @@ from timeweave.protocol import datagrams
 from timeweave.protocol.advice import Message as SteerMessage
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.alarms import Alarm, Alarms
+from timeweave.protocol.agree.callers import Timeouts
 from timeweave.protocol.agree.clocks import Clocks
 from timeweave.protocol.agree.context import Services
 from timeweave.protocol.agree.group import Group
@@ -84,10 +85,11 @@ class Node:
         client: Client,
         membership: Membership,
         ranks: tuple[int, ...],
-        timeout_s: float,
+        arrival_timeout_s: float,
         can_reform: bool = True,
         clocks: Clocks | None = None,
         priority: int = 0,
+        timeout_s: float = limits.TIMEOUT_S,
     ) -> Group:
         """Join a client to a generation. It then calls and leaves through the Group.
 
@@ -97,7 +99,7 @@ class Node:
         if not ranks or not set(ranks) <= set(own):
             raise InputError(f"ranks {ranks} are not ranks of host {self.site.host}")
         group = self._group_of(membership)
-        group.attach(client, ranks, timeout_s, can_reform)
+        group.attach(client, ranks, Timeouts(arrival_timeout_s, timeout_s), can_reform)
         if not group.verdict:
             group.context.roster.priority = priority
         if clocks and not group.verdict:

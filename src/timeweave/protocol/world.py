@@ -111,15 +111,13 @@ class Client(Protocol):
         self,
         left_s: float,
         trouble: str = "",
-        slow_s: float = 0.0,
-        planned_s: float = 0.0,
         ready_s: float = inf,
+        quiet_s: float = inf,
         cause: Cause | None = None,
     ) -> None:
         """The agent is alive. Without better news, the client may wait no longer than this.
 
-        The client keeps `slow_s` and `planned_s` through a restart, for `Clocks`. `ready_s` is the
-        longest that all ranks can have been in the call, or -inf for a call that is not short.
+        `ready_s` and `quiet_s` are the ages of the proofs that `agree.clocks` describes.
         """
 
     def silent_s(self) -> float:

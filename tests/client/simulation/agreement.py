@@ -131,9 +131,9 @@ class Generation:
             seat = SimpleNamespace(agent=agent, ranks=ranks, calls=deque(), timeout_s=timeout_s)
             self._clients[client] = seat
 
-    def set_arrival_timeout(self, client, timeout_s) -> None:
+    def set_timeouts(self, client, timeouts) -> None:
         if client in self._clients:
-            self._clients[client].timeout_s = timeout_s
+            self._clients[client].timeout_s = timeouts.arrival_s
 
     def call(self, client, calls) -> None:
         if client in self._clients:

@@ -20,6 +20,7 @@ class Options(NamedTuple):
 
     silence_s: float | None = None  # only in `init_process_group`
     priority: int | None = None
+    timeout_s: float | None = None
 
     @property
     def _timeout(self) -> None:

@@ -9,12 +9,14 @@ import torch.distributed as dist
 from torch.distributed import distributed_c10d as c10d
 
 from timeweave.client.arguments import RefusedCall
+from timeweave.client.environment import read_timeout
 from timeweave.client.torch import NAME, Options, priority_in, through_cpp
 from timeweave.client.torch.compiling import register_kernels
 from timeweave.client.torch.devices import MixedProcessGroup
 from timeweave.client.torch.launching import launch
 from timeweave.client.torch.process_group import TimeweaveProcessGroup
 from timeweave.client.torch.runner import Runner
+from timeweave.errors import InputError
 
 
 def create(options: Any, caller: Mapping[str, Any]) -> dist.ProcessGroup:
@@ -34,12 +36,13 @@ def create(options: Any, caller: Mapping[str, Any]) -> dist.ProcessGroup:
     world, ranks = dist.group.WORLD, options.global_ranks_in_group
     given = caller["backend_options"]
     silence_s = given.silence_s if isinstance(given, Options) else None
-    priority = priority_in(given)
+    priority, timeout_s = priority_in(given), _timeout_in(given)
     settings = options.timeout, silence_s, priority or 0
     if isinstance(given, Runner):  # of a `Job`
         runner, store = given, options.store
     elif getattr(options, "enable_reconfigure", False) and not others:
         runner, _ = launch(dist.HashStore(), 0, [0], *settings)
+        runner.group.timeout_s = timeout_s or runner.group.timeout_s
         runner.group.abort("it was made with enable_reconfigure, and has not been reconfigured")
         return TimeweaveProcessGroup(runner, options.store, options.group_rank, options.group_size)
     elif ranks and isinstance(world, TimeweaveProcessGroup):
@@ -49,9 +52,20 @@ def create(options: Any, caller: Mapping[str, Any]) -> dist.ProcessGroup:
     else:  # with no global ranks, it may reach beyond this process's world
         ranks = ranks or list(range(options.group_size))
         runner, store = launch(options.store, options.group_rank, ranks, *settings)
+    runner.group.timeout_s = timeout_s or runner.group.timeout_s
     if not others:
         return TimeweaveProcessGroup(runner, store)
     return MixedProcessGroup(runner, store, _group_of(others, options, store, caller))
+
+
+def _timeout_in(options: Any) -> float | None:
+    """None if they give none. Raises RefusedCall for a bad one, before any rank has connected."""
+    if not isinstance(options, Options) or options.timeout_s is None:
+        return None
+    try:
+        return read_timeout(options.timeout_s)
+    except InputError as error:
+        raise RefusedCall(str(error)) from None
 
 
 def _group_of(

@@ -65,7 +65,9 @@ def relaunch(
     """With no store, which may have been lost with a rank. Only these ranks know `shared`."""
     name = hashlib.sha256(repr(shared).encode()).hexdigest()[:16]
     settings = old.timeout, old.silence_s, old.group.priority
-    return _connect(name, within.total_seconds(), rank, global_ranks, *settings)
+    new = _connect(name, within.total_seconds(), rank, global_ranks, *settings)
+    new.group.timeout_s = old.group.timeout_s
+    return new
 
 
 def _connect(

@@ -344,6 +344,7 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         rank = store.add("timeweave/merged", 1) - 1
         ranks, silence_s = list(range(size)), self._runner.silence_s
         runner, own_store = launch(store, rank % size, ranks, as_timedelta(timeout), silence_s)
+        runner.group.timeout_s = self._runner.group.timeout_s
         runner.log.name = group_name or f"{self.group_name}:merge"
         runner.log.description = group_desc or f"{self.group_desc}:merge"
         return TimeweaveProcessGroup(runner, own_store)

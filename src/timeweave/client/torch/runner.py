@@ -70,6 +70,7 @@ class Runner:
         places = [place for place, rank in enumerate(launch.members) if rank in numbers]
         group = subgroup_apart(launch, places, self.kin[self], priority=self.group.priority)
         assert group
+        group.timeout_s = self.group.timeout_s
         self._use(group, [numbers[rank] for rank in group.members], self.timeout)
 
     def _use(self, group: Group, ranks: Sequence[int], timeout: timedelta) -> None:

@@ -5,8 +5,10 @@ from __future__ import annotations
 import weakref
 from collections import deque
 from collections.abc import Callable
+from typing import NamedTuple
 
 from timeweave.errors import InputError
+from timeweave.protocol.agree.limits import TIMEOUT_S
 from timeweave.protocol.agree.messages import Verdict
 from timeweave.protocol.calls import HostCall, RankCall, Roster
 from timeweave.protocol.world import Client, Saving
@@ -14,6 +16,11 @@ from timeweave.remote.rendezvous import name_ranks
 
 MAX_QUEUED_CALLS = 1024
 MAX_JOINED = 256
+
+
+class Timeouts(NamedTuple):
+    arrival_s: float  # for a rank that is alive to make a call
+    call_s: float = TIMEOUT_S  # for the call to end, once all have made it
 
 
 def tell(client: Client, verdict: Verdict, certain: bool) -> None:
@@ -28,7 +35,8 @@ class Callers:
         self.ranks: dict[Client, list[int]] = {}
         self._queues: dict[Client, deque[list[RankCall]]] = {}
         self._alone: deque[list[RankCall]] | None = None  # of a client that holds all the ranks
-        self._timeouts_s: dict[Client, float] = {}
+        self._timeouts: dict[Client, Timeouts] = {}
+        self.arrival_timeout_s, self.timeout_s = 0.0, TIMEOUT_S  # the longest, and the shortest
         self.can_reform = False  # whether any of them may ever ask for that
         self.open_count = 0  # clients with a call queued
         self.last_rank = 0  # the rank id of the one that called last
@@ -36,25 +44,23 @@ class Callers:
         self._joined: dict[tuple[int, ...], tuple[HostCall, object]] = {}
 
     def attach(
-        self, client: Client, launch_ids: tuple[int, ...], timeout_s: float, can_reform: bool
+        self, client: Client, launch_ids: tuple[int, ...], timeouts: Timeouts, can_reform: bool
     ) -> None:
         taken = {rank for ranks in self.ranks.values() for rank in ranks}
         free = {i: rank for i, rank in zip(self._ids, self._own, strict=True) if rank not in taken}
         if len(free.keys() & launch_ids) != len(launch_ids) or client in self.ranks:
             raise InputError(f"ranks {launch_ids} are not free ranks of host {self._host}")
         self.ranks[client], self._queues[client] = [free[i] for i in launch_ids], deque()
-        self._timeouts_s[client] = timeout_s
+        self.set_timeouts(client, timeouts)
         self.can_reform |= can_reform
         if launch_ids == self._ids:
             self._alone = self._queues[client]
 
-    def set_arrival_timeout(self, client: Client, timeout_s: float) -> None:
+    def set_timeouts(self, client: Client, timeouts: Timeouts) -> None:
         if client in self.ranks:
-            self._timeouts_s[client] = timeout_s
-
-    @property
-    def arrival_timeout_s(self) -> float:
-        return max(self._timeouts_s.values(), default=0.0)
+            self._timeouts[client] = timeouts
+            self.arrival_timeout_s = max(each.arrival_s for each in self._timeouts.values())
+            self.timeout_s = min(each.call_s for each in self._timeouts.values())
 
     def queue(self, client: Client, calls: list[RankCall], first_step: int) -> str:
         """Returns what the client did wrong, if its call is refused."""
@@ -109,7 +115,7 @@ class Callers:
             self.open_count -= not queue
 
     def fail(self, verdict: Verdict, certain: bool) -> None:
-        clients, self.ranks, self._queues, self._timeouts_s = self.ranks, {}, {}, {}
+        clients, self.ranks, self._queues, self._timeouts = self.ranks, {}, {}, {}
         self.open_count, self._alone = 0, None
         self._joined.clear()
         for client in clients:

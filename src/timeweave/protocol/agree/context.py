@@ -49,7 +49,7 @@ class Context:
         self.processes.hasten(self.tempo)
         # From which a silence may count.
         self.earliest_s = self.formed_s - limits.INHERITED_S * self.silence_s / limits.SILENCE_S
-        self.carried = Carried(self.formed_s)
+        self.carried = Carried()
         self.survivors = roster.hosts
         self.witnesses = witness_count(roster)
         # How long an answer may take, beyond two round trips, before its question is repeated.

@@ -13,7 +13,7 @@ import msgspec
 
 from timeweave.model.cause import Cause
 from timeweave.model.membership import Departure
-from timeweave.protocol.agree.callers import tell
+from timeweave.protocol.agree.callers import Timeouts, tell
 from timeweave.protocol.agree.context import Context, Services
 from timeweave.protocol.agree.member import Member, State
 from timeweave.protocol.agree.messages import (
@@ -23,7 +23,6 @@ from timeweave.protocol.agree.messages import (
     Farewell,
     GroupMessage,
     Orders,
-    OutOfTime,
     Probe,
     Recount,
     RootGone,
@@ -87,7 +86,6 @@ class Group:
             Absence: (self.root or member.lookout).on_absence,
             Counts: member.on_counts,
             Recount: member.on_recount,
-            OutOfTime: member.lookout.on_out_of_time,
             Probe: member.lookout.cuts.on_probe,
         }
         if self.root:
@@ -119,13 +117,13 @@ class Group:
     # For its clients
 
     def attach(
-        self, client: Client, launch_ids: tuple[int, ...], timeout_s: float, can_reform: bool
+        self, client: Client, launch_ids: tuple[int, ...], timeouts: Timeouts, can_reform: bool
     ) -> None:
         """Raises InputError if these are not free ranks of this host."""
         if verdict := self.verdict or (self.member.state is State.ENDED and self.member.fault):
             tell(client, verdict, certain=True)
         else:
-            self.member.callers.attach(client, launch_ids, timeout_s, can_reform)
+            self.member.callers.attach(client, launch_ids, timeouts, can_reform)
 
     def when_ready(self, tell: Callable[[int], object]) -> None:
         """Call back once this host has prepared what the job submitted, unless the group ends."""
@@ -157,9 +155,9 @@ class Group:
         if not (self.verdict or self.root):
             self._run(self.member.abandon, reason)
 
-    def set_arrival_timeout(self, client: Client, timeout_s: float) -> None:
+    def set_timeouts(self, client: Client, timeouts: Timeouts) -> None:
         if not self.verdict:
-            self.member.callers.set_arrival_timeout(client, timeout_s)
+            self.member.callers.set_timeouts(client, timeouts)
 
     # For its agent
 

@@ -3,11 +3,14 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Sequence
+from math import ceil
 
 from timeweave.model.cause import MOST_NAMED, Cause
+from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.messages import Verdict
 from timeweave.protocol.calls import Roster, abridge
-from timeweave.protocol.liveness.trouble import Trouble
+from timeweave.protocol.liveness.peers import Peer
+from timeweave.protocol.liveness.trouble import SILENT, SLOW, Trouble
 from timeweave.remote.rendezvous import name_ranks
 
 MISMATCH, NO_SCHEDULE = Cause("mismatch"), Cause("no-schedule")
@@ -39,25 +42,51 @@ def name_slow_links(links: list[str]) -> str:
     return f"slow or cut links: {abridge(links) or 'none found'}"
 
 
-def too_slow(moved_s: float, planned_s: float, cause: str = "it had no time for a pause") -> str:
-    return f"too slow: after {moved_s:.0f} s of a step planned for {planned_s:.2g} s, {cause}"
+def too_long(planned_s: float, timeout_s: float) -> Verdict:
+    """The value that it names leaves room for a plan that differs a little."""
+    enough_s = 10 * ceil(1.5 * planned_s / limits.PLANNED_SHARE / 10)
+    return Verdict(
+        f"too long: the call is planned for {planned_s:.3g} s, which is over half of its timeout_s "
+        f"of {timeout_s:g} s: pass timeout_s={enough_s}, or set TIMEWEAVE_TIMEOUT_S={enough_s}",
+        cause=SLOW,
+    )
 
 
-def silent_and_slow(roster: Roster, hosts: Sequence[str], slowness: str) -> str:
-    """The silence comes first, since hosts that are lost also slow a step."""
-    names = abridge([roster.name(roster.hosts.index(host)) for host in hosts])
-    return f"{names} fell silent; {slowness}"
+def is_surely_silent(now: float, peer: Peer, arrived_s: float) -> bool:
+    """As a call runs out of time. `arrived_s` is when anything last came from it, however old."""
+    silence_s = limits.BLAMED_SILENCE_S + 2 * peer.gap_s + peer.round_trip_s
+    return now > arrived_s + min(silence_s, limits.SURE_SILENCE_S)
+
+
+def at_the_deadline(
+    now: float, roster: Roster, loss: Trouble | None, deafness: Trouble | None, slowness: str
+) -> Verdict:
+    """A silence comes first, since hosts that are lost also slow a step."""
+    if loss:
+        is_host = loss.blamed and loss.cause == SILENT
+        names = abridge([roster.name(roster.hosts.index(host)) for host in loss.blamed])
+        is_short = is_host and now < loss.since_s + roster.membership.silence_s
+        silence = f"{names} fell silent" if is_short else loss.reason
+        return Verdict(f"{silence}; {slowness}", loss.blamed, cause=loss.cause)
+    if deafness and now > deafness.since_s + limits.BLAMED_DEAFNESS_S:
+        return verdict_of(deafness)
+    return Verdict(slowness, cause=SLOW)
+
+
+def so_far(since_s: float, now: float, limit_s: float) -> str:
+    """How long a trouble has lasted. A call may run out of time before it has lasted its limit."""
+    return f"{min(ceil(now - since_s), limit_s):g} s"
 
 
 def lost_ranks(
-    roster: Roster, position: int, ids: Sequence[int], since_s: float, limit_s: float
+    roster: Roster, position: int, ids: Sequence[int], since_s: float, limit_s: float, now: float
 ) -> Trouble:
     """The processes of these rank ids are frozen or gone, though their agent is well."""
     member = roster.membership.members[position]
     ranks = [roster.firsts[position] + member.ranks.index(i) for i in ids]
     reason = (
         f"{name_ranks(ranks)} on host {member.host} gave no sign of life for "
-        f"{roster.membership.silence_s:g} s: its process is frozen or gone"
+        f"{so_far(since_s, now, roster.membership.silence_s)}: its process is frozen or gone"
     )
     return Trouble(since_s, limit_s, reason, cause=Cause("silent", tuple(ids)))
 

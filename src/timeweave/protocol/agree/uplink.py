@@ -11,7 +11,7 @@ from cachetools import FIFOCache
 
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Context
-from timeweave.protocol.agree.messages import Founding, Orders, OutOfTime, RootGone, Status
+from timeweave.protocol.agree.messages import Founding, Orders, RootGone, Status
 from timeweave.protocol.datagrams import Datagram
 from timeweave.protocol.fabric import Way, both_ways
 from timeweave.protocol.liveness import timing
@@ -36,6 +36,7 @@ class Uplink:
         self._owed = 0  # the serial of a status that must be answered
         self._asked_s = inf  # since when no question has been
         self._ordered_s = -inf
+        self.gap_s = timing.HEARTBEAT_S  # the longest between two questions, on a quick way
         self.questions: FIFOCache[int, float] = FIFOCache(QUESTIONS)  # when each was asked
         self._retry = context.timer(self._repeat)
         self._retry_s = timing.HEARTBEAT_S
@@ -85,7 +86,7 @@ class Uplink:
     def found(self) -> None:
         self.post(Founding(self._context.roster.membership))
 
-    def spread(self, loss: RootGone | OutOfTime) -> None:
+    def spread(self, loss: RootGone) -> None:
         """A member whose own way to the root is cut or slow could learn of its loss too late. So
         each passes that on to a few others, near and far, by two ways each."""
         site, roster = self._context.site, self._context.roster
@@ -160,5 +161,5 @@ class Uplink:
         self._ask()
         if root and self._context.now() > max(self._asked_s, root.answered_s) + wait_s:
             root.doubt()
-        self._retry_s = min(2 * self._retry_s, max(timing.HEARTBEAT_S, round_trip_s))
+        self._retry_s = min(2 * self._retry_s, max(self.gap_s, round_trip_s))
         self._ask_in(self._retry_s)

@@ -27,3 +27,10 @@ def planned_for(summary: Summary, fabric: Fabric, loads: Iterable[bytes]) -> flo
     busiest_s = float((link_bytes[usable] / rate[usable]).max(initial=0)) / fabric.efficiency
     stretch = min(max(busiest_s / (summary.busiest_s or 1), 1), MOST_STRETCH)
     return busiest_s + max(summary.finish_s - summary.busiest_s, 0) * stretch
+
+
+def planned_share(summary: Summary, fabric: Fabric) -> float:
+    """The least share of its stated rate at which a schedule takes any of its links to run."""
+    planned = np.frombuffer(summary.links, LINK)
+    stated = np.array(fabric.rate, float)[planned["link"]]
+    return float((planned["bytes_per_s"][stated > 0] / stated[stated > 0]).min(initial=1.0))

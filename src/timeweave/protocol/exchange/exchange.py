@@ -90,11 +90,6 @@ class Exchange:
         """For an error."""
         return [self._site.fabric.topology.link_name(link) for link in self._blamed_links()]
 
-    def is_slowed_in_part(self) -> bool:
-        """Whether a slow link may hold up only some of a host's bytes, as a trunk does."""
-        is_only_port = self._site.fabric.topology.is_only_port
-        return not all(is_only_port[link] for link in self._blamed_links())
-
     def _blamed_links(self) -> list[int]:
         """Both directions of each cable, since a frame's delay may be its answer's.
 

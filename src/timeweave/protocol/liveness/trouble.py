@@ -7,7 +7,8 @@ of its troubles too. Only a later heartbeat without them ends them, never a lack
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from math import inf
 
 import msgspec
 
@@ -20,7 +21,7 @@ CUT = Cause("slow", links=("?",))  # no queue explains a deafness; clients get t
 
 class Trouble(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
     since_s: float  # on its holder's clock; in a message, from the time of sending
-    limit_s: float  # how long it may last
+    limit_s: float  # how long it may last; for ever, if it only words the error of a call
     reason: str  # what the ranks are told once it has
     blamed: tuple[str, ...] = ()  # hosts that are silent, or that data does not reach
     slack_s: float = 0.0  # how much earlier it may have begun, since news of it took time
@@ -29,6 +30,10 @@ class Trouble(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
     @property
     def earliest_s(self) -> float:
         return self.since_s - min(self.slack_s, MOST_SLACK_S)
+
+    @property
+    def is_fatal(self) -> bool:
+        return self.limit_s < inf
 
     @property
     def due_s(self) -> float:
@@ -41,8 +46,9 @@ def shift(trouble: Trouble, by_s: float, lag_s: float = 0.0) -> Trouble:
     return msgspec.structs.replace(trouble, since_s=since_s, slack_s=slack_s)
 
 
-def unless_starving(deafness: Trouble | None) -> Trouble | None:
-    return deafness if deafness and deafness.cause == CUT else None
+def most_telling(troubles: Sequence[Trouble | None]) -> Trouble | None:
+    """The `worst` of those that can fail a call, so that no other dates it. Or else of the rest."""
+    return worst(trouble for trouble in troubles if trouble and trouble.is_fatal) or worst(troubles)
 
 
 def worst(troubles: Iterable[Trouble | None]) -> Trouble | None:

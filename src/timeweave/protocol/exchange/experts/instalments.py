@@ -63,10 +63,6 @@ class Instalments:
         return b"".join(pack(links, each * share / sum(shares)) for (links, each), share in loads)
 
     @property
-    def crowd(self) -> int:
-        return max(step.crowd for step in self._steps)
-
-    @property
     def relayed_s(self) -> float:
         return sum(step.relayed_s for step in self._steps) / sum(self._shares[: len(self._steps)])
 
@@ -78,12 +74,7 @@ class Instalments:
     @property
     def progress(self) -> float:
         begun = zip(self._steps, self._shares, strict=False)
-        return 1.0 if self.whole else sum(step.received * share for step, share in begun)
-
-    @property
-    def owed(self) -> tuple[int, int] | None:
-        """Unknown if it has several instalments, since `due_bytes` is only the first's."""
-        return self._steps[0].owed if len(self._shares) == 1 else None
+        return 1.0 if self.whole else sum(step.progress * share for step, share in begun)
 
     def confirm(self) -> None:
         for step in self._steps:
