@@ -1,20 +1,33 @@
 """Break a testbed under load, and check what its clients saw against every promise.
 
 python -m tests.promises run out/faults --hosts 16 --faults 100 --seed 1
+python -m tests.promises deadlines out/deadlines --faults 500 --seed 1
 python -m tests.promises check out/faults...
 """
 
 from __future__ import annotations
 
+import signal
+import subprocess
 import sys
+from math import ceil
 from pathlib import Path
 
 import click
 
 from tests.promises import checker, driver, record
+from tests.promises.episodes import DEADLINE_DECK
 from tests.promises.history import History
 
 EXAMPLES = 5
+VARIANTS = (  # of the testbeds that `deadlines` runs
+    "--long-s 3",
+    "--long-s 2 --messages",
+    "--long-s 8 --timeout-s 45",
+    "--long-s 2 --torch",
+    "--long-s 2 --experts",
+    "--long-s 5 --subgroups",
+)
 
 
 @click.group(help=__doc__)
@@ -71,6 +84,13 @@ def main() -> None:
     default=driver.Settings.silence_s,
     help="The jobs' limit on silence.",
 )
+@click.option("--timeout-s", type=click.FloatRange(30), default=driver.Settings.timeout_s)
+@click.option(
+    "--long-s",
+    type=click.FloatRange(0),
+    default=0,
+    help="Add calls that take so long, and deal single and paired faults, with links that crawl.",
+)
 @click.option("--controllers", type=click.Choice([3, 5]), default=driver.Settings.controllers)
 @click.option("--launches", is_flag=True, help="Add launches that share a port, or a name.")
 @click.option("--late-s", default=driver.Settings.late_s, help="A rank's delay of its subgroup.")
@@ -81,6 +101,34 @@ def run(folder: Path, **settings) -> None:
     """Write a record to FOLDER, and check it."""
     driver.run(driver.Settings(**settings), folder)
     _judge([folder])
+
+
+@main.command()
+@click.argument("folder", type=click.Path(file_okay=False, path_type=Path))
+@click.option("--faults", type=click.IntRange(1), default=500, help="At least, in all.")
+@click.option("--testbeds", type=click.IntRange(1), default=12, help="At once; two cores each.")
+@click.option("--seed", type=click.IntRange(0), default=1, help="Of the first; the rest count on.")
+@click.option("--limit-s", default=driver.Settings.limit_s, help="Begin no episode after this.")
+def deadlines(folder: Path, faults: int, testbeds: int, seed: int, limit_s: float) -> None:
+    """Record single and paired faults among long calls on several testbeds, and check them all."""
+    folder.mkdir(parents=True, exist_ok=True)
+    runs = {}
+    for number in range(testbeds):
+        own = folder / str(seed + number)
+        options = f"--hosts 8 --slowdown 4000 --brief-s 14 {VARIANTS[number % len(VARIANTS)]}"
+        options += f" --faults {ceil(faults / testbeds)} --limit-s {limit_s} --seed {seed + number}"
+        options += f" --skip {number * len(DEADLINE_DECK) // testbeds}"
+        with own.with_suffix(".log").open("w") as log:
+            print(options, file=log, flush=True)
+            command = [sys.executable, "-m", "tests.promises", "run", str(own), *options.split()]
+            runs[own] = subprocess.Popen(command, stdout=log, stderr=log)
+    try:
+        for own, process in runs.items():
+            click.echo(f"{own}: exit code {process.wait()}")
+    finally:
+        for process in runs.values():
+            process.send_signal(signal.SIGINT)
+    _judge(list(runs))
 
 
 @main.command()

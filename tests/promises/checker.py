@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 
 from tests.promises import liveness, record, safety, states
 from tests.promises.history import History, Outage
 
+SLOW_S = 15.0
 CHECKS = safety.CHECKS + liveness.CHECKS + states.CHECKS
 
 
@@ -62,6 +63,14 @@ def summary(histories: Sequence[History]) -> str:
         for o in h.outages
     )
 
+    longest: dict[str, float] = defaultdict(float)
+    slow = 0
+    for history in histories:
+        for open_s, call in liveness.open_times(history):
+            name = f"{call.outcome or 'killed'} at {history.timeouts_s[call.called.group]:g} s:"
+            longest[name], slow = max(longest[name], open_s), slow + (open_s > SLOW_S)
+    crawls = sum(bool(outage.crawling) for history in histories for outage in history.outages)
+
     def count(kind: type[record.Event]) -> int:
         return sum(len(history.all(kind)) for history in histories)
 
@@ -84,6 +93,8 @@ def summary(histories: Sequence[History]) -> str:
             f"under run: {done} steps applied {len(applied)} times in all, of "
             f"{count(record.Began)} computes; {count(record.Finished)} ranks finished and "
             f"{count(record.TooLate)} came too late; {count(record.Intruded)} tries to intrude",
+            f"{crawls} links crawled, and {slow} calls were open for over {SLOW_S:g} s; "
+            f"the longest, by outcome and timeout_s: {listed(longest, '{:.1f} s')}",
             f"longest wait with a needed host down: {listed(reports, '{:.1f} s')}",
             f"going on after a failure: median {go_on_s[len(go_on_s) // 2]:.1f} s, "
             f"worst {go_on_s[-1]:.1f} s",

@@ -27,6 +27,8 @@ from tests.waiting import eventually
 from timeweave.errors import InputError
 from timeweave.model.faults import Fault
 from timeweave.model.topology import Host, Link, Switch, Topology
+from timeweave.model.workload import Workload
+from timeweave.plan.api import plan
 from timeweave.testbed import api
 
 ROOT = Path(__file__).parents[2]
@@ -75,6 +77,8 @@ class Settings:
     packing: bool = False
     spare: bool = False
     silence_s: float = record.SILENCE_S
+    timeout_s: float = record.TIMEOUT_S
+    long_s: float = 0.0  # if given, a job's calls take so long, and links crawl
     controllers: int = 3
     launches: bool = False  # twins at the start, and a job that is launched again under its name
     late_s: float = 3.0  # before that job's first rank makes its subgroup, at the first launch
@@ -124,6 +128,14 @@ def wiring(settings: Settings) -> Topology:
         for number, host in enumerate(whole.hosts)
     )
     return replace(whole, hosts=tuple(hosts), routing="ecmp" if settings.ecmp else "static")
+
+
+def long_block_bytes(topology: Topology, hosts: list[Host], settings: Settings) -> int:
+    """Of an all-to-all among these hosts whose bound is `long_s`."""
+    places, ranks = [topology.index[host.name] for host in hosts], [host.ranks for host in hosts]
+    call = Workload(topology, "all-to-all", tuple(places), tuple(ranks), sum(ranks) << 20)
+    bound_s = plan(call)[1].bound_s * settings.slowdown
+    return 8 * round((1 << 17) * settings.long_s / bound_s)
 
 
 @dataclass
@@ -192,6 +204,7 @@ class Driver:
             self._jobs.append(Job(f"{name}.shrink", own, "shrink", name))
         first = self._jobs[0].hosts
         self._intruder = Job("intruder", [first[0], first[-1]], "intruder", "job0")
+        self._long_bytes = settings.long_s and long_block_bytes(bed.topology, first, settings)
         self._intruded_at: dict[str, float] = {}  # by host
         self._steps_a_fault = 1 if settings.large else STEPS_A_FAULT
         spare_steps = LARGE_SPARE_STEPS if settings.large else SPARE_STEPS
@@ -277,6 +290,10 @@ class Driver:
 
     def _draw(self) -> Episodes:
         given = self._settings
+        if given.long_s:
+            deck, gaps_s = episodes.DEADLINE_DECK, (0.1, 1.5, 8, 20)
+            topology = self._bed.topology
+            return Episodes(topology, given.seed, given.brief_s, deck, given.controllers, gaps_s)
         decks = (
             (given.spare and given.fabric, episodes.SPARE_RACK_DECK),
             (given.spare, episodes.SPARE_DECK),
@@ -314,11 +331,13 @@ class Driver:
         job.calls.clear()
         reforms, rival = job.program in REFORMING, self._jobs[0]
         hosts, silence_s = [host.name for host in job.hosts], self._settings.silence_s
-        self._write(
-            record.Launched(job.group, job.ranks - job.spares, hosts, silence_s, job.spares)
-        )
+        timeout_s, long_s = self._settings.timeout_s, self._settings.long_s
+        limits = silence_s, job.spares, timeout_s, long_s
+        self._write(record.Launched(job.group, job.ranks - job.spares, hosts, *limits))
         arguments = [str(self._folder), job.group, str(self._settings.seed), job.program]
-        supervisor = SUPERVISOR if self._settings.processes and job.program == "run" else ()
+        supervisor = (
+            SUPERVISOR if (self._settings.processes or long_s) and job.program == "run" else ()
+        )
         job.launch = self._bed.launch(
             [*supervisor, sys.executable, "-m", "tests.promises.programs", *arguments],
             job=job.part_of or job.name,
@@ -337,6 +356,10 @@ class Driver:
                 "SHARDED": "1" * job.spares,
                 "PACKING": "1" * self._settings.packing,
                 **({"TIMEWEAVE_SILENCE_S": str(silence_s)} if silence_s < record.SILENCE_S else {}),
+                **(
+                    {"TIMEWEAVE_TIMEOUT_S": str(timeout_s)} if timeout_s != record.TIMEOUT_S else {}
+                ),
+                "LONG_BLOCK_BYTES": str(self._long_bytes or "") * (job.program == "shrink"),
                 "STEPS": str(self._steps),
                 "OPENBLAS_NUM_THREADS": "1",
                 "HOSTS": job.host_of_each_rank,
@@ -432,7 +455,7 @@ class Driver:
                 self._bed.fault(Fault("restart-agent", host=fault.host))
 
         self._remedies[number] = remedy
-        details = {"kind": fault.kind, "host": fault.host}
+        details = {"kind": fault.kind, "host": fault.host, "pids": pids}
         self._write(record.Injected(number, details, victims, not any(map(_runs, pids))))
         for pid in pids:
             _signal(pid, SIGNALS[verb])
@@ -458,7 +481,9 @@ class Driver:
             stepping = all(job.steps_since(healed_at, True) >= steps for job in self._jobs)
             return stepping and self._bed.controllers_ready()
 
-        settled = self._wait(recovered, SETTLE_LIMIT_S)
+        settled = self._wait(
+            recovered, SETTLE_LIMIT_S + self._settings.timeout_s - record.TIMEOUT_S
+        )
         groups, crashed = [job.group for job in self._jobs], self._bed.describe().crashed
         ready = settled or self._bed.controllers_ready()
         controllers = self._settings.controllers

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import random
 from collections import defaultdict
 from collections.abc import Iterator
@@ -222,6 +223,34 @@ PROCESSES_DECK = (
     "freeze-process slow-restart",
     "unplug controller",
 )
+
+# Single and paired faults among long calls. The second of a pair may come at any time in the first.
+DEADLINE_DECK = (
+    "crawl",
+    "kill controller",
+    "crawl pause",
+    "restart pause",
+    "freeze",
+    "crawl slow-restart",
+    "pause blip",
+    "kill-agent links",
+    "crawl kill",
+    "slow-restart slow-restart",
+    "crawl-cable pause-agent",
+    "reboot",
+    "crawl freeze",
+    "pause pause",
+    "restart kill-process",
+    "crawl crawl",
+    "freeze-process links",
+    "slow-restart blip",
+    "crawl-cable controller",
+    "kill kill",
+    "crawl pause-process",
+    "freeze-agent restart",
+    "pause",
+    "kill-process links",
+)
 STAGGERS_S = (1.9, 2.9, 14.9, 17.9, 19.0, 19.9, 22.9)
 LONGEST_HARMLESS_S = 14.5
 
@@ -244,8 +273,9 @@ class Episodes:
         longest_brief_s: float,
         deck: tuple[str, ...] = DECK,
         controllers: int = 3,
+        gaps_s: tuple[float, ...] = (0.1, 1.5),
     ) -> None:
-        self._deck, self._controllers = deck, controllers
+        self._deck, self._controllers, self._gaps_s = deck, controllers, gaps_s
         self._topology, self._longest_brief_s = topology, longest_brief_s
         self._hosts = [host.name for host in topology.hosts]
         self._gateways = [host.name for host in topology.hosts if not host.ranks]
@@ -274,7 +304,7 @@ class Episodes:
         self, fault: Fault | RankFault | ProcessFault, lasts_s: float | None, *victims: str
     ) -> Blow:
         # Half follow at once, to land in the same step, and the rest may land in the reform.
-        gap_s = self._random.uniform(0, self._random.choice([0.1, 1.5]))
+        gap_s = self._random.uniform(0, self._random.choice(self._gaps_s))
         return Blow(fault, gap_s, lasts_s, victims)
 
     def _brief_s(self) -> float:
@@ -476,6 +506,18 @@ class Episodes:
         else:
             fault = Fault("slow-host", host=self._random.choice(self._hosts), factor=factor)
         return [self._blow(fault, self._random.choice([None, self._brief_s()]))]
+
+    def _crawling(self, kind: str, **where: str) -> list[Blow]:
+        factor = math.exp(self._random.uniform(math.log(0.005), math.log(0.08)))
+        return [self._blow(Fault(kind, factor=factor, **where), self._random.uniform(20, 40))]
+
+    def _crawl(self) -> list[Blow]:
+        return self._crawling("slow-host", host=self._victim())
+
+    def _crawl_cable(self) -> list[Blow]:
+        host = self._victim()
+        port = self._random.choice([k for k in self._topology.links if host in (k.tail, k.head)])
+        return self._crawling("degrade-link", tail=port.tail, head=port.head)
 
     def _spared(self, faults: list[Fault]) -> Fault:
         """One of these that hits no host twice, and leaves the other hosts a way to each other."""

@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 from tests.promises import record
 
+CRAWL = 0.1  # of a link's rate; with less, a call may run out of time
 E = TypeVar("E", bound=record.Event)
 
 
@@ -30,6 +31,12 @@ class Outage:
         return self.kind in ("slow-host", "kill-switch") or self.kind.endswith("-link")
 
     @property
+    def crawling(self) -> list[str]:
+        """The nodes at whose links it leaves so little that a call may run out of time."""
+        ends = (self.fault.get(key) for key in ("host", "from", "to"))
+        return [end for end in ends if end] if self.fault.get("factor", 1) < CRAWL else []
+
+    @property
     def on_controller(self) -> bool:
         return "controller" in self.fault or "controllers" in self.fault
 
@@ -40,6 +47,13 @@ class Outage:
     def hits_rank(self, event: record.RankEvent) -> bool:
         """Whether it is a fault of that process alone."""
         return (self.fault.get("group"), self.fault.get("rank")) == (event.group, event.rank)
+
+    def pauses(self, event: record.RankEvent) -> bool:
+        """Whether that process itself stands still, and so can keep no deadline."""
+        if self.kind == "pause-process":
+            return event.pid in self.fault["pids"]
+        is_hit = event.host in self.victims or self.hits_rank(event)
+        return is_hit and self.kind in ("pause-host", "pause-rank")
 
     def victims_in(self, generation: Generation) -> list[str]:
         """A fault of one rank counts against its host, but only in its own group."""
@@ -56,6 +70,7 @@ class Call:
     reformed: record.Joined | None = None  # what reform() said, if this is the call it speaks of
     queued: bool = False  # an earlier call of its rank was still in flight
     after_error: bool = False  # an earlier call of its rank raised, with no reform between
+    open_until: float = inf  # when it ended, or its process did
 
     @property
     def outcome(self) -> str | None:
@@ -143,6 +158,8 @@ class History:
         self.outages = list(outages.values())
         limits_s = (launched.silence_s for launched in self.all(record.Launched))
         self.silence_s = max(limits_s, default=record.SILENCE_S)
+        self.timeouts_s = {each.group: each.timeout_s for each in self.all(record.Launched)}
+        self.has_long_calls = any(each.long_s for each in self.all(record.Launched))
         self.sharded = {e.group: e.ranks for e in self.all(record.Launched) if e.spares}
         self.generations: dict[tuple[str, int], Generation] = {}
         self.under_run = {event.group for event in self.all(record.Began)}
@@ -174,6 +191,14 @@ class History:
         )
         return max([start, *(min(o.end, end) for o in pauses if o.overlaps(start, end))])
 
+    def running_s(self, who: record.RankEvent, start: float, end: float) -> float:
+        """For how much of that time the rank's own process was not paused."""
+        paused_s, until = 0.0, start
+        for outage in sorted(filter(lambda o: o.pauses(who), self.outages), key=lambda o: o.start):
+            paused_s += max(min(outage.end, end) - max(outage.start, until), 0.0)
+            until = max(until, outage.end)
+        return end - start - paused_s
+
     def _add_process(self, events: list[record.RankEvent]) -> None:
         in_flight: deque[Call] = deque()
         subject = None  # of the next reform: the first call that raised, or else the last
@@ -189,6 +214,7 @@ class History:
                 call = in_flight.popleft()
                 call.ended, call.after_error = event, bool(subject and subject.raised)
                 subject = subject if call.after_error else call
+                call.open_until = event.done_at or event.at
                 self.waits.append((call.called, event.at))
             elif isinstance(event, record.Joined):
                 generation = self._generation(event)
@@ -198,7 +224,9 @@ class History:
                     subject.reformed, subject = event, None
         last = events[-1]
         end = last.at if isinstance(last, record.Crashed) else self._death_of(last)
-        self.waits += [(call.called, end) for call in in_flight]
+        for call in in_flight:
+            call.open_until = end
+            self.waits.append((call.called, end))
 
     def _generation(self, event: record.Called | record.Joined) -> Generation:
         key = event.group, event.generation

@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import re
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from math import inf
 
 from tests.promises import record
-from tests.promises.history import Generation, History, Outage
+from tests.promises.history import Call, Generation, History, Outage
 
 REPORT_LIMIT_S = 30.0
 GO_ON_LIMIT_S = 10.0
@@ -16,8 +17,8 @@ SHORT_PAUSE_SHARE = 0.75  # of the limit on silence
 ROOT_SILENCE_SHARE = 1.15
 SILENCE_STRETCH_S = 4.75  # for a listener that is held up, and a rank that was just admitted
 PAUSES = ("pause-host", "pause-rank", "pause-agent", "pause-process")
-SHORT_CALL_BYTES = 256 << 10  # planned for under 1.5 s, at any slowdown up to the default
-HANG_LIMIT_S = 60.0  # 30 s for the other ranks to arrive, and 30 s to run
+ARRIVAL_LIMIT_S = 30.0
+EARLY_S = 6.0  # by which a deadline may come early, since proof that a rank was late takes time
 
 
 def recent_outages(history: History, generation: Generation, until: float) -> list[Outage]:
@@ -39,30 +40,43 @@ def culprits(
 
     A member that is down does, unless for a short pause. A relay does not, as the driver always
     leaves a way round. A member that cannot reach the controllers does only while the generation
-    is new, and has schedules still to fetch.
+    is new, and has schedules still to fetch. A host behind a link that crawls does as a pause does.
     """
     recent = recent_outages(history, generation, until)
-    at_fault = {
-        host
-        for outage in recent
-        if outage.kind not in harmless_if_short
-        or min(outage.end, until) - outage.start >= SHORT_PAUSE_SHARE * history.silence_s
-        for host in outage.victims_in(generation)
-    }
+    at_fault = set()
+    for outage in recent:
+        is_long = min(outage.end, until) - outage.start >= SHORT_PAUSE_SHARE * history.silence_s
+        if is_long or outage.kind not in harmless_if_short:
+            at_fault.update(outage.victims_in(generation))
+        if is_long:
+            at_fault.update(outage.crawling)
     if sum(not step.closing for step in generation.steps.values()) <= 4:
         at_fault |= {host for outage in recent for host in outage.hides_controllers_from}
     return at_fault & set(generation.hosts)
+
+
+def _hit_by(outage: Outage) -> list[str]:
+    return [*outage.victims, *outage.hides_controllers_from, *outage.crawling]
 
 
 def _names(error: str, hosts: set[str]) -> bool:
     return not hosts.isdisjoint(re.findall(r"\w+", error))
 
 
+def _ran_out_of_time(history: History, generation: Generation, call: Call) -> bool:
+    """Where calls are long, harmless faults can take up all of one's `timeout_s`."""
+    step, end = generation.steps[call.called.index], call.ended.at
+    is_due = end > step.start + history.timeouts_s[generation.group] - EARLY_S
+    is_hit = any(outage.overlaps(step.start, end) for outage in history.outages)
+    return history.has_long_calls and is_due and is_hit
+
+
 def harmless_faults_complete(history: History) -> Iterator[str]:
     """Short pauses and partitions, links and relays with a way round, and controllers fail none."""
     for generation in history.generations.values():
         for first in generation.errors[:1]:
-            if not culprits(history, generation, first.ended.at, (*PAUSES, "partition")):
+            at_fault = culprits(history, generation, first.ended.at, (*PAUSES, "partition"))
+            if not (at_fault or _ran_out_of_time(history, generation, first)):
                 yield f"{first}: failed with no host that it needs down ({first.ended.error})"
 
 
@@ -84,9 +98,10 @@ def run_names_culprit(history: History) -> Iterator[str]:
     for told in (event for event in history.all(record.Joining) if event.failure):
         since = max((at for at in settles if at < told.at), default=-inf)
         recent = [outage for outage in history.outages if outage.overlaps(since, told.at)]
-        hit = {host for o in recent for host in (*o.victims, *o.hides_controllers_from)}
+        hit = {host for o in recent for host in _hit_by(o)}
+        is_slow = history.has_long_calls and "timeout_s" in told.failure
         key = told.group, since
-        if told.host not in hit and not _names(told.failure, hit) and key not in seen:
+        if not (told.host in hit or _names(told.failure, hit) or is_slow or key in seen):
             seen.add(key)
             yield f"{told.group}, rank {told.rank}: heard of none of {sorted(hit)} ({told.failure})"
 
@@ -117,8 +132,11 @@ def report_times(history: History) -> Iterator[tuple[float, str, str]]:
                 continue
             # Undoing a kill brings back no rank of this generation.
             killed = outage.kind.startswith("kill") and outage.start > generation.joins[-1].at
-            start = history.woken_at(called, max(called.at, outage.start), end)
-            waited_s = (end if killed else min(end, outage.end)) - start
+            start, until = max(called.at, outage.start), end if killed else min(end, outage.end)
+            if isinstance(called, record.Called):
+                waited_s = history.running_s(called, start, until)
+            else:
+                waited_s = until - history.woken_at(called, start, end)
             if waited_s > 0:
                 yield waited_s, outage.kind, f"{generation}, rank {called.rank}"
 
@@ -133,24 +151,44 @@ def reported_in_time(history: History) -> Iterator[str]:
             yield f"{who}: still waiting {waited_s:.1f} s after a {kind}"
 
 
-def short_calls_end(history: History) -> Iterator[str]:
-    """Whatever happens, in 30 s from when all ranks have made it and the calls ahead have ended."""
+def open_times(history: History) -> Iterator[tuple[float, Call]]:
+    """For each call that all ranks made: from then, or from the end of the calls ahead of it."""
     for generation in history.generations.values():
         ahead_at: dict[int, float] = {}  # by rank
         for _, step in sorted(generation.steps.items()):
             made_at = max(call.called.at for call in step.calls.values())
-            is_short = step.kind not in ("dispatch", "combine") and all(
-                call.called.size <= SHORT_CALL_BYTES for call in step.calls.values()
-            )
             for rank, call in step.calls.items():
-                if not call.ended:
-                    continue
-                start = max(made_at, ahead_at.get(rank, -inf))
-                end = ahead_at[rank] = call.ended.done_at or call.ended.at
-                if is_short and len(step.calls) == len(generation.members):
-                    taken_s = end - history.woken_at(call.called, start, end)
-                    if taken_s > REPORT_LIMIT_S:
-                        yield f"{call}: is short, and ended after {taken_s:.1f} s"
+                start, ahead_at[rank] = max(made_at, ahead_at.get(rank, -inf)), call.open_until
+                if len(step.calls) == len(generation.members):
+                    yield history.running_s(call.called, start, call.open_until), call
+
+
+def calls_end_in_time(history: History) -> Iterator[str]:
+    """Whatever happens, a call returns or raises within its `timeout_s`."""
+    for open_s, call in open_times(history):
+        if open_s > (timeout_s := history.timeouts_s[call.called.group]):
+            yield f"{call}: was open for {open_s:.1f} s, with a timeout_s of {timeout_s:g}"
+
+
+def messages_end_in_time(history: History) -> Iterator[str]:
+    """So does a receive, once its message is sent and the sender's earlier ones have ended."""
+    ended_at = {
+        e.digest: e.at for e in (*history.all(record.Delivered), *history.all(record.Unsent))
+    }
+    sent: dict[tuple, deque[float]] = defaultdict(deque)  # when each could leave, by tag
+    ahead_at: dict[tuple, float] = {}  # by route
+    began_at: dict[int, float] = {}  # of each process's next receive
+    for event in history.events:
+        if isinstance(event, record.Sent):
+            route = event.group, event.generation, event.rank, event.to
+            sent[*route, event.label].append(max(event.at, ahead_at.get(route, -inf)))
+            ahead_at[route], began_at[event.pid] = ended_at.get(event.digest, -inf), event.at
+        elif isinstance(event, record.Received):
+            starts = sent[event.group, event.generation, event.source, event.rank, event.label]
+            start = max(starts.popleft(), began_at.get(event.pid, -inf)) if starts else event.at
+            began_at[event.pid], open_s = event.at, history.running_s(event, start, event.at)
+            if open_s > history.timeouts_s[event.group]:
+                yield f"{event.group}, rank {event.rank}: a receive was open for {open_s:.1f} s"
 
 
 def _is_spare(history: History, who: record.RankEvent, at: float) -> bool:
@@ -161,9 +199,10 @@ def _is_spare(history: History, who: record.RankEvent, at: float) -> bool:
 
 def no_hang(history: History) -> Iterator[str]:
     for began, end in history.waits:
-        is_long = end - history.woken_at(began, began.at, end) > HANG_LIMIT_S
+        limit_s = ARRIVAL_LIMIT_S + history.timeouts_s.get(began.group, record.TIMEOUT_S)
+        is_long = end - history.woken_at(began, began.at, end) > limit_s
         if is_long and not (
-            isinstance(began, record.Joining) and _is_spare(history, began, end - HANG_LIMIT_S)
+            isinstance(began, record.Joining) and _is_spare(history, began, end - limit_s)
         ):
             yield f"{began.group}, rank {began.rank}: blocked for {end - began.at:.0f} s"
 
@@ -183,7 +222,8 @@ def go_on_times(history: History) -> Iterator[tuple[float, str]]:
     """From the last survivor's error until a later generation has committed a step.
 
     The clock restarts when a further fault hits a member, and does not run while a member cannot
-    reach the controllers. If links that survivors use are slow, it stops once they have reformed.
+    reach the controllers. It stops once they have reformed if links that they use are slow, or
+    if long calls share them.
     It stands still while the agent of a host that goes on with them is stopped in order.
     """
     for generation in history.generations.values():
@@ -200,7 +240,8 @@ def go_on_times(history: History) -> Iterator[tuple[float, str]]:
         end = min(end, history.stopped_at.get(generation.group, end))
         outages = [outage for outage in history.outages if outage.overlaps(start, end)]
         ends = [{o.fault.get("from"), o.fault.get("to")} for o in outages if o.on_links]
-        if any(at_fault.isdisjoint(nodes) for nodes in ends):
+        is_slow = history.has_long_calls or any(outage.crawling for outage in outages)
+        if is_slow or any(at_fault.isdisjoint(nodes) for nodes in ends):
             end = reformed_at
         members = set(generation.hosts)
         for outage in outages:
@@ -227,7 +268,7 @@ def healthy_ranks_stay(history: History) -> Iterator[str]:
         if not (later := history.following(generation)):
             continue
         recent = recent_outages(history, generation, later.joins[0].at)
-        hit = {host for o in recent for host in (*o.victims, *o.hides_controllers_from)}
+        hit = {host for o in recent for host in _hit_by(o)}
         for member, host in zip(generation.members, generation.hosts, strict=True):
             if member not in later.members and host not in hit:
                 yield f"{later}: left out rank {member}, though {host} was healthy"
@@ -292,7 +333,8 @@ CHECKS = (
     run_names_culprit,
     rank_named,
     reported_in_time,
-    short_calls_end,
+    calls_end_in_time,
+    messages_end_in_time,
     no_hang,
     survivors_go_on,
     healthy_ranks_stay,

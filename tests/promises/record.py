@@ -11,6 +11,7 @@ import msgspec
 
 REQUEST_LIMIT_S = 20.0  # how long the publisher waits for the controllers
 SILENCE_S = 20.0  # after which a host is lost, by default
+TIMEOUT_S = 30.0  # for a call that all ranks have made, by default
 LOCAL = "local"  # the version of a call that ranks on one host served for each other
 Kind = Literal[
     "all-to-all", "varying", "all-gather", "reduce-scatter", "all-reduce", "broadcast", "barrier"
@@ -185,6 +186,8 @@ class Launched(Event):
     hosts: list[str] = []
     silence_s: float = SILENCE_S
     spares: int = 0  # ranks beside those; such a job's state is sharded too
+    timeout_s: float = TIMEOUT_S
+    long_s: float = 0.0  # that some of the cluster's calls are planned for, if any are long
 
 
 class Ending(Event):

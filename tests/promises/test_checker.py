@@ -275,6 +275,19 @@ def lone_varying(*got):
 RANK_PAUSED = {"kind": "pause-rank", "group": "g", "rank": 2}
 RANK_KILLED = change("kill", fault=RANK_PAUSED | {"kind": "kill-rank"}, victims=[])
 
+CRAWLING = change("kill", fault={"kind": "slow-host", "host": "h2", "factor": 0.01}, victims=[])
+
+
+def with_timeout(timeout_s):
+    return change("launch", timeout_s=timeout_s)
+
+
+def paused(kind):
+    """Every host, for 5 s of the first call."""
+    fault, hosts = {"kind": kind}, [f"h{r}" for r in ALL]
+    return add(record.Injected(9, fault, hosts, at=2.2), record.Undone(9, at=7.2))
+
+
 DOCTORED = [
     ("exact", lone_varying(safety.NOTHING, 7)),
     ("exact", together(lone_varying(*[safety.NOTHING] * 2), change("shrink 0", counted=True))),
@@ -384,7 +397,13 @@ DOCTORED = [
     ("fallbacks_labelled", on_old_plan("pair", SURVIVORS, 2, fallback=True)),
     ("fallbacks_labelled", on_old_plan("whole", ALL, 4, fallback=True)),
     ("fallbacks_labelled", borrows_for("9 float32")),
-    ("short_calls_end", delay(3, 30)),
+    ("calls_end_in_time", delay(3, 30)),
+    ("calls_end_in_time", together(with_timeout(45), delay(3, 45))),
+    ("calls_end_in_time", together(delay(3, 30), paused("pause-agent"))),
+    ("calls_end_in_time", together(delay(3, 35), paused("pause-host"))),
+    ("calls_end_in_time", together(delay(3, 30), drop("swap end", "sum ", "last", "doomed"))),
+    ("messages_end_in_time", together(messages(5, 6), delay(2.4, 31))),
+    ("harmless_faults_complete", CRAWLING),
     (
         "run_names_culprit",
         add(record.Joining("h1 is dead", group="g", rank=0, host="h0", pid=7, at=8)),
@@ -421,6 +440,9 @@ DOCTORED = [
         unlabelled(128, short_bytes=8),
         unlabelled(129, short_bytes=65),
         relaunched(29, 30),
+        together(with_timeout(45), delay(3.6, 40)),
+        together(delay(3, 30), paused("pause-host")),
+        together(CRAWLING, delay(7, 14.95)),
         messages(5, 6),
         together(SIX_NOT_RECEIVED, change("shrink 1", unreceived=[6])),
         messages(5, None, all_bits_set=True),

@@ -15,10 +15,12 @@ from tests.promises import record
 PACKS = bool(os.environ.get("PACKING"))
 BLOCK_BYTES = 8 * (8209 if PACKS else 2039)  # short calls are never packed
 BRIEF_BLOCK_BYTES = 8 * 61  # its frames are small enough to share packets, and its steps to overlap
+LONG_BLOCK_BYTES = int(os.environ.get("LONG_BLOCK_BYTES") or 0)  # of calls that take seconds
 HEAVY_BYTES = 2_400_007  # enough to be copied on several threads
 KINDS = get_args(record.Kind)
 OPENING = KINDS[:4]  # after these, no call is of a new kind, so none needs a controller
 REDUCTIONS = ("reduce-scatter", "all-reduce")
+LONG_KINDS = ("all-to-all", "all-to-all", "varying", "all-reduce")
 MOST_IN_FLIGHT = 8
 
 
@@ -101,6 +103,12 @@ def _drawn(key: list[int], indexes: Iterator[int]) -> Iterator[list[Order]]:
         return [order(KINDS[number], block_bytes) for number in drawn]
 
     opening = [OPENING[number] for number in shared.permutation(len(OPENING))]
+    if LONG_BLOCK_BYTES:
+        yield [order(kind, BRIEF_BLOCK_BYTES) for kind in opening]
+        while True:  # an all-reduce has two steps, each with far less to move
+            kind = LONG_KINDS[shared.integers(len(LONG_KINDS))]
+            yield [order(kind, LONG_BLOCK_BYTES)]
+            yield several(3, BLOCK_BYTES)
     if shared.random() < 1 / 3:
         yield [order(kind, BRIEF_BLOCK_BYTES) for kind in opening]
         while True:
