@@ -1,0 +1,134 @@
+"""What a `Job` must know of DDP, FSDP, ZeRO, pipelines, Megatron-core and Gloo."""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import torch
+from torch import nn
+from torch.distributed import distributed_c10d as c10d
+from torch.distributed.fsdp import FSDPModule
+from torch.nn.parallel import DistributedDataParallel
+
+from timeweave.client.torch import NAME
+from timeweave.errors import InputError
+
+
+def run_gloo_groups_on_timeweave() -> None:
+    """A Job's ranks share no store, through which another backend's ranks could find each other."""
+    make = c10d._new_process_group_helper
+
+    def make_on_timeweave(size: int, rank: int, ranks: Any, backend: str, *rest: Any, **named: Any):  # type: ignore[no-untyped-def]
+        if backend.removeprefix("cpu:") not in ("gloo", NAME):
+            raise InputError(f"a Job's groups run on Timeweave, so it cannot use {backend!r}")
+        return make(size, rank, ranks, c10d.Backend(NAME), *rest, **named)
+
+    c10d._new_process_group_helper = make_on_timeweave
+
+
+def parts_of_optimizer(it: Any) -> list[Any] | None:
+    """The objects that hold its state on this rank, if it is one of these two. Otherwise None.
+
+    ZeRO's own `state_dict` needs all moments gathered on one rank. That of Megatron-core's
+    distributed optimizer has neither the moments nor the main weights.
+    """
+    if _is_a(it, "torch.distributed.optim", "ZeroRedundancyOptimizer"):
+        return [it.optim, _Settings(it)]
+    if not _is_a(it, "megatron.core.optimizer.optimizer", "MegatronOptimizer"):
+        return None
+    parts = []
+    for link in getattr(it, "chained_optimizers", [it]):
+        if inner := link.optimizer:
+            weights = (each for group in inner.param_groups for each in group["params"])
+            parts += [inner, *(each for each in weights if not isinstance(each, nn.Parameter))]
+        if scaler := getattr(link, "grad_scaler", None):
+            parts.append(scaler)
+    return parts
+
+
+class _Settings:
+    """The learning rates and so on that a scheduler sets on ZeRO, which passes them inwards."""
+
+    def __init__(self, optimizer: Any) -> None:
+        self.optimizer = optimizer
+
+    def state_dict(self) -> list[dict[str, Any]]:
+        groups = self.optimizer.param_groups
+        return [{key: it for key, it in group.items() if key != "params"} for group in groups]
+
+    def load_state_dict(self, groups: list[dict[str, Any]]) -> None:
+        for group, saved in zip(self.optimizer.param_groups, groups, strict=True):
+            group.update(saved)
+
+
+def _is_a(it: Any, module: str, name: str) -> bool:
+    """It imports nothing."""
+    return isinstance(it, getattr(sys.modules.get(module), name, ()))
+
+
+class Reductions:
+    """Tells whether these modules are midway through a reduction that spans several passes.
+
+    FSDP then holds gradients in buffers of its own, and DDP a list of the parameters that were
+    used. Neither can be loaded.
+    """
+
+    def __init__(self, layers: Iterable[nn.Module]) -> None:
+        layers = list(layers)
+        self._sharded = [it for it in layers if isinstance(it, FSDPModule)]
+        self._is_unsynced: dict[int, bool] = {}
+        for it in layers:
+            if isinstance(it, DistributedDataParallel) and it.find_unused_parameters:
+                it.register_forward_hook(_PassNoter(self._is_unsynced))
+
+    @property
+    def are_pending(self) -> bool:
+        groups = (it for each in self._sharded for it in each._get_fsdp_state()._fsdp_param_groups)
+        return any(self._is_unsynced.values()) or any(map(_holds_gradients, groups))
+
+
+class _PassNoter:
+    """A hook that can be copied and pickled with its module."""
+
+    def __init__(self, is_unsynced: dict[int, bool]) -> None:
+        self._is_unsynced = is_unsynced
+
+    @torch.compiler.disable
+    def __call__(self, module: DistributedDataParallel, *_: object) -> None:
+        if torch.is_grad_enabled():
+            self._is_unsynced[id(module)] = not module.require_backward_grad_sync
+
+
+def _holds_gradients(group: Any) -> bool:
+    whole = (getattr(it, "_unsharded_param", None) for it in group.fsdp_params)
+    return (
+        group._partial_reduce_output is not None
+        or any(it.unsharded_accumulated_grad is not None for it in group.fsdp_params)
+        or any(it is not None and it.grad is not None for it in whole)
+    )
+
+
+@contextmanager
+def around_shape_passes(wrap: Callable[[], Any]) -> Iterator[None]:
+    """Runs the pass by which a new pipeline finds its shapes inside the context `wrap()`."""
+    if not (module := sys.modules.get("torch.distributed.pipelining.schedules")):
+        yield
+        return
+    kind, seen = module._PipelineSchedule, set[int]()
+    initialize = kind._initialize_pp_stages
+
+    def initialize_wrapped(schedule: Any, *given: Any, **named: Any) -> Any:
+        if id(schedule) in seen:
+            return initialize(schedule, *given, **named)
+        seen.add(id(schedule))
+        with wrap():
+            return initialize(schedule, *given, **named)
+
+    kind._initialize_pp_stages = initialize_wrapped
+    try:
+        yield
+    finally:
+        kind._initialize_pp_stages = initialize
