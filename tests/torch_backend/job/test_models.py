@@ -1,0 +1,60 @@
+"""Ordinary trainers end with the bits of a run with no Job, though a worker and a host are lost."""
+
+import importlib.util
+
+import pytest
+
+from tests.torch_backend.job.launches import MARKS, assert_same_bits, launch
+
+pytestmark = MARKS
+
+FAULTS = "job:crash=7:lose=11"
+MODELS = (
+    "ddp",
+    "ddp_with_unused_layers",
+    "fsdp",
+    "fsdp_that_reduces_late",
+    "hsdp",
+    "pipeline",
+    "zero",
+    "compiled",
+    "mixture",
+    "mixture_that_saves_seldom",
+)
+
+
+def compare(bed, folder, cases):
+    """Returns a check for each case."""
+    names = [f"{case}:{way}" for case in cases for way in ("plain", FAULTS)]
+    outputs = launch(bed, folder, names, ranks=4, spares=1)
+
+    def check(case):
+        struck = outputs[f"{case}:{FAULTS}"]
+        assert_same_bits(struck, outputs[f"{case}:plain"])
+        assert struck.codes == [-9, 0, 0, 0, 0], struck
+
+    return check
+
+
+@pytest.fixture(scope="module")
+def check_model(bed, tmp_path_factory):
+    return compare(bed, tmp_path_factory.mktemp("models"), [f"models:{it}" for it in MODELS])
+
+
+@pytest.mark.any_torch
+@pytest.mark.parametrize("model", MODELS)
+def test_a_model_ends_with_the_same_bits(check_model, model):
+    check_model(f"models:{model}")
+
+
+@pytest.mark.skipif(not importlib.util.find_spec("transformers"), reason="it is optional")
+def test_so_does_qwen_with_dynamic_rope(bed, tmp_path):
+    compare(bed, tmp_path, ["qwen:dynamic_rope"])("qwen:dynamic_rope")
+
+
+@pytest.mark.skipif(not importlib.util.find_spec("megatron"), reason="it is optional")
+def test_so_does_megatron_with_its_own_optimizers(bed, tmp_path):
+    cases = ["megatrons:distributed_optimizer", "megatrons:plain_optimizer"]
+    check = compare(bed, tmp_path, cases)
+    for case in cases:
+        check(case)
