@@ -1,4 +1,7 @@
-"""Trainers that keep something from step to step which no `state_dict` shows, or not rightly."""
+"""Trainers that keep something which no `state_dict` shows, or not rightly. Cases for `cases.py`.
+
+A `carried` one ends with the same bits as with no Job. A `stopped` one must be refused.
+"""
 
 import copy
 import random
@@ -10,18 +13,35 @@ from types import SimpleNamespace
 
 import numpy as np
 import torch
+from cases import report
 from torch import nn
 from torch.ao import quantization
 from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
 from torch.nn.utils import prune
 
+STEPS = 10
+
+
+def carried(kind):
+    return kind
+
+
+stopped = carried
+
 
 class Trainer:
-    def __init__(self):
+    """Making one trains it."""
+
+    def __init__(self, job):
+        self.job = job
         torch.manual_seed(0)
         self.model = nn.Sequential(nn.Linear(4, 4), self.layer(), nn.Linear(4, 4))
         self.optimizer = torch.optim.AdamW(self.model.parameters(), 0.1)
         self.prepare()
+        for step in job.steps(STEPS, sharded=self.named()):
+            self.compute(step)
+            self.apply(step)
+            report(step, self.model)
 
     def layer(self):
         return nn.BatchNorm1d(4)
@@ -61,25 +81,30 @@ class Counting(nn.Module):
         return rows * (self.calls + sum(self.seen) + self.notes.total[0] + self.late) + self.mean
 
 
+@carried
 class CountsInAttributes(Trainer):
     layer = staticmethod(Counting)
 
 
+@carried
 class HasAScriptedLayer(Trainer):
     def layer(self):
         return torch.jit.script(nn.BatchNorm1d(4))
 
 
+@carried
 class HasATracedLayer(Trainer):
     def layer(self):
         return torch.jit.trace(nn.BatchNorm1d(4), torch.randn(3, 4))
 
 
+@carried
 class NormsAWeight(Trainer):
     def layer(self):
         return nn.utils.spectral_norm(nn.Linear(4, 4))
 
 
+@carried
 class ResizesBuffers(Trainer):
     def layer(self):
         inner = nn.Sequential(quantization.QuantStub(), nn.Linear(4, 4))
@@ -87,6 +112,7 @@ class ResizesBuffers(Trainer):
         return quantization.prepare_qat(inner)
 
 
+@carried
 class KeepsGradientsInOneTensor(Trainer):
     def prepare(self):
         self.flat = torch.zeros(48)
@@ -103,6 +129,7 @@ class KeepsGradientsInOneTensor(Trainer):
         self.flat.zero_()
 
 
+@carried
 class DoesSoFromItsFirstStep(KeepsGradientsInOneTensor):
     def prepare(self):
         self.flat = torch.zeros(48)
@@ -116,6 +143,7 @@ class DoesSoFromItsFirstStep(KeepsGradientsInOneTensor):
         super().compute(number)
 
 
+@carried
 class HasSparseMoments(Trainer):
     def prepare(self):
         self.model = nn.Embedding(9, 4, sparse=True)
@@ -125,6 +153,7 @@ class HasSparseMoments(Trainer):
         self.model(torch.randint(9, (5,))).square().sum().backward()
 
 
+@carried
 class AddsAGroup(Trainer):
     def prepare(self):
         self.optimizer = torch.optim.AdamW(self.model[2].parameters(), 0.1)
@@ -133,12 +162,14 @@ class AddsAGroup(Trainer):
         self.optimizer.add_param_group({"params": self.model[0].parameters(), "lr": 0.01})
 
 
+@carried
 class AddsALayer(Trainer):
     def change(self):
         self.model.append(nn.Linear(4, 4))
         self.optimizer.add_param_group({"params": self.model[3].parameters()})
 
 
+@carried
 class AddsHooks(Trainer):
     def change(self):
         factor = 0.5
@@ -146,6 +177,7 @@ class AddsHooks(Trainer):
         self.model[2].bias.register_hook(lambda gradient: -gradient)
 
 
+@carried
 class Prunes(Trainer):
     def change(self):
         prune.l1_unstructured(self.model[0], "weight", 0.5)
@@ -164,11 +196,13 @@ class Slotted:
         self.optimizer.load_state_dict(values[1])
 
 
+@carried
 class NamesAWrapperWithSlots(Trainer):
     def named(self):
         return {"all": Slotted(self.model, self.optimizer)}
 
 
+@carried
 class NamesOnlyClosures(Trainer):
     """They are those that `torch.distributed.checkpoint` teaches. One weight is never used."""
 
@@ -186,6 +220,7 @@ class NamesOnlyClosures(Trainer):
         }
 
 
+@carried
 class NamesOnlyItsModel(Trainer):
     def prepare(self):
         self.schedule = torch.optim.lr_scheduler.LambdaLR(self.optimizer, lambda n: 1 / (1 + n))
@@ -198,6 +233,7 @@ class NamesOnlyItsModel(Trainer):
         self.schedule.step()
 
 
+@carried
 class NamesOnlyItsOptimizer(Trainer):
     def prepare(self):
         self.model[0].requires_grad_(False)
@@ -209,6 +245,7 @@ class NamesOnlyItsOptimizer(Trainer):
         self.model[0].requires_grad_(True)
 
 
+@carried
 class DefaultsMissingKeys(Trainer):
     def prepare(self):
         def default(layer, values, prefix, *_):
@@ -217,6 +254,7 @@ class DefaultsMissingKeys(Trainer):
         self.model[0].register_load_state_dict_pre_hook(default)
 
 
+@carried
 class GrowsATensor(Trainer):
     def prepare(self):
         self.history = torch.ones(1)
@@ -229,6 +267,7 @@ class GrowsATensor(Trainer):
         (self.model(torch.randn(3, 4)) - self.history.sum()).pow(3).sum().backward()
 
 
+@carried
 class SavesAReferenceToItsOptimizer(Trainer):
     def prepare(self):
         self.warm_up = Stages(then=torch.optim.lr_scheduler.ExponentialLR(self.optimizer, 0.5))
@@ -258,6 +297,7 @@ class ResumingLoader(torch.utils.data.DataLoader):
         self.taken, self.batches = taken, None
 
 
+@carried
 class ResumesItsLoader(Trainer):
     def prepare(self):
         self.loader = ResumingLoader(torch.randn(30, 4), 3)
@@ -269,6 +309,7 @@ class ResumesItsLoader(Trainer):
         self.model(next(self.loader) + torch.randn(3, 4)).pow(3).sum().backward()
 
 
+@carried
 class IsLazy(Trainer):
     def layer(self):
         return nn.Sequential(nn.LazyLinear(4), nn.LazyBatchNorm1d())
@@ -282,6 +323,7 @@ class Stages(SimpleNamespace):
         vars(self).update(values)
 
 
+@carried
 class SharesObjectsBetweenStages(Trainer):
     def prepare(self):
         self.generator, drawn = np.random.default_rng(0), []
@@ -306,6 +348,7 @@ class Tally(torch.utils.data.Dataset):
         return self.count
 
 
+@carried
 class HasHelpers(Trainer):
     def prepare(self):
         it, self.hooked, self.optimizer.tally = self.model, Tally(), Tally()
@@ -325,6 +368,7 @@ class HasHelpers(Trainer):
         (it(torch.randn(3, 4)) - total).pow(3).sum().backward()
 
 
+@carried
 class SetsAHooksVariable(Trainer):
     def prepare(self):
         def compute(number):
@@ -337,6 +381,7 @@ class SetsAHooksVariable(Trainer):
         self.compute, strength = compute, 0
 
 
+@carried
 class AddsItsHookAgain(Trainer):
     handles = ()
 
@@ -362,6 +407,7 @@ class Linked:
         self.__init__(self.inner)
 
 
+@carried
 class LinksToItsOptimizersGroups(Trainer):
     def prepare(self):
         self.linked = Linked(self.optimizer)
@@ -378,6 +424,7 @@ class Ring(list):
     place = 0
 
 
+@carried
 class HasLibraryHelpersAndTablesById(Trainer):
     def prepare(self):
         it = self.model
@@ -394,4 +441,149 @@ class HasLibraryHelpersAndTablesById(Trainer):
         (it(rows) - it.ring.place - it.counts[id(it[0].weight)]).pow(3).sum().backward()
 
 
-KINDS = [*Trainer.__subclasses__(), DoesSoFromItsFirstStep]
+@carried
+class GrowsAsOfItsStep(Trainer):
+    """It adds and trains a layer that was built before the loop."""
+
+    def prepare(self):
+        self.extra = nn.Linear(4, 4)
+        if self.job.step > 1:
+            self.change()
+
+    def change(self):
+        self.model.append(self.extra)
+        self.optimizer.add_param_group({"params": self.extra.parameters()})
+
+
+@carried
+class Accumulates(Trainer):
+    def apply(self, number):
+        if number % 3 == 2:
+            super().apply(number)
+
+
+@carried
+class HasFinerMomentsThanWeights(Trainer):
+    def prepare(self):
+        self.optimizer = torch.optim.NAdam(self.model.bfloat16().parameters())
+
+    def compute(self, number):
+        self.model(torch.randn(3, 4).bfloat16()).pow(3).sum().backward()
+
+
+@carried
+class FusesAdamOverATransposedWeight(Trainer):
+    """As with `channels_last`. The kernel takes the moments to be laid out like the weight."""
+
+    def prepare(self):
+        self.model[0].weight.data = self.model[0].weight.data.t()
+        self.optimizer = torch.optim.Adam(self.model.parameters(), fused=True)
+
+
+@carried
+class TiesWeights(Trainer):
+    def prepare(self):
+        self.model[2].weight = self.model[0].weight
+
+
+@carried
+class FreezesALayerAndItsStatistics(Trainer):
+    def change(self):
+        self.model[0].requires_grad_(False)
+        self.model[1].eval()
+
+
+@carried
+class SharesABufferAndMakesOneLate(Trainer):
+    def prepare(self):
+        count = torch.zeros(())
+        self.model.register_buffer("first", None)
+        self.model.register_buffer("ones", torch.ones(1).expand(4))
+        for layer in self.model:
+            layer.register_buffer("count", count, persistent=False)
+
+    def compute(self, number):
+        if self.model.first is None:
+            self.model.first = torch.randn(4)
+        self.model[0].count += 1
+        rows = torch.randn(3, 4) * self.model[2].count + self.model.first
+        self.model(rows).pow(3).sum().backward()
+
+
+@carried
+class KeepsItsOptimizersSettings(Trainer):
+    def prepare(self):
+        self.rate = torch.tensor(0.1)
+        self.optimizer = torch.optim.Adam(self.model.parameters(), self.rate)
+        self.settings = self.optimizer.param_groups[0]
+
+    def apply(self, number):
+        super().apply(number)
+        self.rate /= 2
+        self.settings["weight_decay"] += 0.1
+
+
+@carried
+class NamesPlainValues(Trainer):
+    def prepare(self):
+        self.own = np.random.default_rng(0), random.Random(0), np.zeros(1), [], {"tokens": 0}
+        np.random.seed(0)
+        random.seed(0)
+
+    def named(self):
+        return super().named() | dict(zip("abcde", self.own, strict=True))
+
+    def compute(self, number):
+        numpys, pythons, total, drawn, counts = self.own
+        total += numpys.random() + pythons.random() + np.random.rand() + random.random()
+        drawn.append(total.item())
+        counts["tokens"] += 3
+        (self.model(torch.randn(3, 4)) - sum(drawn) / counts["tokens"]).pow(3).sum().backward()
+
+
+@carried
+class LeavesPlainSgdUnnamed(Trainer):
+    def prepare(self):
+        self.optimizer = torch.optim.SGD(self.model.parameters(), 0.001)
+        self.scaler = torch.amp.GradScaler("cpu", enabled=False)
+
+    def named(self):
+        return {"model": self.model}
+
+
+@stopped
+class LeavesItsAdamUnnamed(Trainer):
+    def named(self):
+        return {"model": self.model}
+
+
+@carried
+class MakesItsIteratorInItsFirstStep(Trainer):
+    """That draws from the global generator, which nothing else here does."""
+
+    batches = None
+
+    def compute(self, number):
+        if not self.batches:
+            rows = torch.arange(30 * 4.0).view(30, 4).sin()
+            self.batches = islice(torch.utils.data.DataLoader(rows, 3), number, None)
+        self.model(next(self.batches)).pow(3).sum().backward()
+
+
+@stopped
+class BeginsItsDataAgain(Trainer):
+    def prepare(self):
+        self.batches = iter(torch.randn(STEPS, 3, 4))
+
+    def compute(self, number):
+        self.model(next(self.batches)).pow(3).sum().backward()
+
+
+@carried
+class SumsByIndexOnSeveralThreads(Trainer):
+    """By default this backward pass adds its terms in an order that is left to chance."""
+
+    def compute(self, number):
+        torch.set_num_threads(2)
+        rows = self.model(torch.randn(3, 4))[torch.randint(3, (20_000,))]
+        (rows * torch.randn(20_000, 4)).mean().backward()
