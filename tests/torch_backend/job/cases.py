@@ -8,6 +8,7 @@ as `crash=3` or `lose=7` strikes rank 0 once, at the end of that step. A crash e
 A loss ends the whole process, so a spare must take the rank.
 """
 
+import gc
 import hashlib
 import importlib
 import os
@@ -103,6 +104,7 @@ def main(folder, *names):
     torch.set_num_threads(1)
     for name in names:
         importlib.import_module(name.partition(":")[0])
+    gc.freeze()  # or each fork would take a second to exit
     for name in names:
         run.folder, run.name = Path(folder), name
         with (run.folder / f"{name}.{os.environ['RANK']}.out").open("a") as output:
