@@ -58,7 +58,7 @@ def train(job, is_distributed, dtype):
     model = Float16Module(config, model) if is_half else model
     sharding = {"use_distributed_optimizer": is_distributed}
     model = DistributedDataParallel(config, DistributedDataParallelConfig(**sharding), model)
-    settings = OptimizerConfig(lr=0.01, bf16=is_half, params_dtype=dtype, **sharding)
+    settings = OptimizerConfig(lr=0.01, min_lr=0.001, bf16=is_half, params_dtype=dtype, **sharding)
     optimizer = get_megatron_optimizer(settings, [model])
     schedule = OptimizerParamScheduler(
         optimizer, 0.0, 0.01, 0.001, 2, STEPS, "cosine", 0.01, 0.01, STEPS, "constant"

@@ -81,7 +81,7 @@ class Counting(nn.Module):
         return rows * (self.calls + sum(self.seen) + self.notes.total[0] + self.late) + self.mean
 
 
-@carried
+@stopped
 class CountsInAttributes(Trainer):
     layer = staticmethod(Counting)
 
@@ -129,7 +129,7 @@ class KeepsGradientsInOneTensor(Trainer):
         self.flat.zero_()
 
 
-@carried
+@stopped
 class DoesSoFromItsFirstStep(KeepsGradientsInOneTensor):
     def prepare(self):
         self.flat = torch.zeros(48)
@@ -153,7 +153,7 @@ class HasSparseMoments(Trainer):
         self.model(torch.randint(9, (5,))).square().sum().backward()
 
 
-@carried
+@stopped
 class AddsAGroup(Trainer):
     def prepare(self):
         self.optimizer = torch.optim.AdamW(self.model[2].parameters(), 0.1)
@@ -162,14 +162,14 @@ class AddsAGroup(Trainer):
         self.optimizer.add_param_group({"params": self.model[0].parameters(), "lr": 0.01})
 
 
-@carried
+@stopped
 class AddsALayer(Trainer):
     def change(self):
         self.model.append(nn.Linear(4, 4))
         self.optimizer.add_param_group({"params": self.model[3].parameters()})
 
 
-@carried
+@stopped
 class AddsHooks(Trainer):
     def change(self):
         factor = 0.5
@@ -177,7 +177,7 @@ class AddsHooks(Trainer):
         self.model[2].bias.register_hook(lambda gradient: -gradient)
 
 
-@carried
+@stopped
 class Prunes(Trainer):
     def change(self):
         prune.l1_unstructured(self.model[0], "weight", 0.5)
@@ -220,7 +220,7 @@ class NamesOnlyClosures(Trainer):
         }
 
 
-@carried
+@stopped
 class NamesOnlyItsModel(Trainer):
     def prepare(self):
         self.schedule = torch.optim.lr_scheduler.LambdaLR(self.optimizer, lambda n: 1 / (1 + n))
@@ -233,7 +233,7 @@ class NamesOnlyItsModel(Trainer):
         self.schedule.step()
 
 
-@carried
+@stopped
 class NamesOnlyItsOptimizer(Trainer):
     def prepare(self):
         self.model[0].requires_grad_(False)
@@ -267,7 +267,7 @@ class GrowsATensor(Trainer):
         (self.model(torch.randn(3, 4)) - self.history.sum()).pow(3).sum().backward()
 
 
-@carried
+@stopped
 class SavesAReferenceToItsOptimizer(Trainer):
     def prepare(self):
         self.warm_up = Stages(then=torch.optim.lr_scheduler.ExponentialLR(self.optimizer, 0.5))
@@ -309,7 +309,7 @@ class ResumesItsLoader(Trainer):
         self.model(next(self.loader) + torch.randn(3, 4)).pow(3).sum().backward()
 
 
-@carried
+@stopped
 class IsLazy(Trainer):
     def layer(self):
         return nn.Sequential(nn.LazyLinear(4), nn.LazyBatchNorm1d())
@@ -323,7 +323,7 @@ class Stages(SimpleNamespace):
         vars(self).update(values)
 
 
-@carried
+@stopped
 class SharesObjectsBetweenStages(Trainer):
     def prepare(self):
         self.generator, drawn = np.random.default_rng(0), []
@@ -348,7 +348,7 @@ class Tally(torch.utils.data.Dataset):
         return self.count
 
 
-@carried
+@stopped
 class HasHelpers(Trainer):
     def prepare(self):
         it, self.hooked, self.optimizer.tally = self.model, Tally(), Tally()
@@ -368,7 +368,7 @@ class HasHelpers(Trainer):
         (it(torch.randn(3, 4)) - total).pow(3).sum().backward()
 
 
-@carried
+@stopped
 class SetsAHooksVariable(Trainer):
     def prepare(self):
         def compute(number):
@@ -424,7 +424,7 @@ class Ring(list):
     place = 0
 
 
-@carried
+@stopped
 class HasLibraryHelpersAndTablesById(Trainer):
     def prepare(self):
         it = self.model

@@ -38,8 +38,8 @@ def read(it: Any) -> Any:
     if isinstance(it, Tensor | np.ndarray):
         return it
     raise InputError(
-        f"a {type(it).__name__} cannot be loaded in place: name a tensor, an array, a generator, "
-        "a dict or a list that holds it, or an object with state_dict() and load_state_dict()"
+        f"its type, {type(it).__name__}, cannot be loaded in place: name a tensor, an array, "
+        "a generator, a dict or a list that holds it, or an object with state_dict() and load_state_dict()"
     )
 
 
