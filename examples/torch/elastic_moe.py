@@ -68,7 +68,7 @@ def train(job, options):
         return {"weights": weights, "moments": moments, f"rank {rank}": [own, generators]}
 
     def save(folder):
-        if not (folder / ".metadata").exists():  # else this step is being repeated
+        if not (folder / ".metadata").exists():  # else this step is being made again
             checkpoint.save(contents(), checkpoint_id=folder)
 
     def restore():
@@ -85,19 +85,17 @@ def train(job, options):
 
     state = {"model": model, "optimizer": optimizer, "data": data}
     for step in job.steps(options.steps, sharded=state, restore=options.checkpoints and restore):
-        with step:
-            if options.checkpoints and step.number and step.number % options.every == 0:
-                save(options.checkpoints / str(step.number))
-            x = torch.randn(options.tokens, options.width, generator=data)
-            loss = (model(x) - x.roll(1, 1)).square().mean()
-            loss.backward()
-            dist.all_reduce(loss := loss.detach(), dist.ReduceOp.AVG)
-        if step.committed:
-            optimizer.step()
-            optimizer.zero_grad()
-            if rank == 0:
-                note = " (state loaded)" * step.is_restored
-                print(f"step {step.number} loss {loss.item()!r}{note}", flush=True)
+        if options.checkpoints and step.number and step.number % options.every == 0:
+            save(options.checkpoints / str(step.number))
+        x = torch.randn(options.tokens, options.width, generator=data)
+        loss = (model(x) - x.roll(1, 1)).square().mean()
+        loss.backward()
+        optimizer.step()
+        optimizer.zero_grad()
+        dist.all_reduce(loss := loss.detach(), dist.ReduceOp.AVG)
+        if rank == 0:
+            note = " (state loaded)" * step.is_restored
+            print(f"step {step.number} loss {loss.item()!r}{note}", flush=True)
 
 
 if __name__ == "__main__":
@@ -107,6 +105,5 @@ if __name__ == "__main__":
     parser.add_argument("--checkpoints", type=Path, help="a folder that all hosts share")
     parser.add_argument("--every", type=int, default=100, help="steps between two checkpoints")
     options = parser.parse_args()
-    torch.use_deterministic_algorithms(True)
     with Job() as job:
         train(job, options)

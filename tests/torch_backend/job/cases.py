@@ -11,6 +11,7 @@ A loss ends the whole process, so a spare must take the rank.
 import gc
 import hashlib
 import importlib
+import itertools
 import os
 import signal
 import sys
@@ -67,7 +68,7 @@ class Plain:
     def steps(self, steps, restore=None, **_):
         if restore:
             restore()
-        return map(Step, range(steps))
+        return map(Step, itertools.count() if steps is None else range(steps))
 
 
 @contextmanager
@@ -116,6 +117,8 @@ def main(folder, *names):
             os.dup2(output.fileno(), 2)
         try:
             run_case(*name.split(":"))
+        except SystemExit:  # as of a spare that was not needed
+            raise
         except Exception as error:
             traceback.print_exc()
             say("raised", type(error).__name__, str(error).replace("\n", " "))

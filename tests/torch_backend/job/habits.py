@@ -132,7 +132,8 @@ def special_method(model, name):
             return CALLS[0]
 
     name(item(CALLS, 0))
-    scale(model, lambda counting=Counting(): counting[0])
+    counting = Counting()
+    scale(model, lambda: counting[0])
 
 
 @stopped

@@ -16,7 +16,7 @@ from cases import is_first_time, report, run, say
 from timeweave import CollectiveError, InputError, StateError
 from timeweave.client.torch.elastic import Job
 
-STEPS = 10
+STEPS, HOST = 10, os.environ["TIMEWEAVE_HOST"]
 
 
 def count(job, steps=STEPS, **options):
@@ -76,11 +76,12 @@ def makes_mistakes():
             "a trial's step is -1": {"trial_steps": [-1]},
             "unchecked lists 'odd'": {"unchecked": ["odd"]},
             "shard_of must give": {"sharded": {"own": []}, "shard_of": str},
-            "restore.. returned is True": {"restore": lambda: True},
-            "restore.. returned is False": {"restore": lambda: False},
         }.items():
             with pytest.raises(InputError, match=problem):
                 job.steps(**options)
+        if not job.step:
+            with pytest.raises(InputError, match=r"restore\(\) returned is False"):
+                job.steps(restore=lambda: False)
         ordinary(job)
         with pytest.raises(InputError, match="only once"):
             job.steps()
@@ -264,3 +265,26 @@ def is_terminated(job):
 def restores_unequal_checkpoints(job):
     for _ in count(job, restore=lambda: 3 + dist.get_rank()):
         pass
+
+
+def awaits_a_drain(job, must_move=False):
+    total = torch.zeros(2)
+    own = torch.Generator().manual_seed(dist.get_rank())
+    for step in job.steps(replicated={"total": total}, sharded={"own": own}):
+        if step == 5 and is_first_time("drain"):
+            (run.folder / "drain now").touch()
+            while not (run.folder / "drained").exists():
+                time.sleep(0.05)
+            time.sleep(3)  # in which the ranks ask the controllers again
+        if step < STEPS:
+            dist.all_reduce(term := torch.rand(2, generator=own))
+            report(step, total.add_(term))
+            continue
+        dist.all_gather_object(hosts := [None] * dist.get_world_size(), HOST)
+        if not (must_move and "a" in hosts):
+            break
+    say("host", dist.get_rank(), HOST)
+
+
+def leaves_host_a(job):
+    awaits_a_drain(job, must_move=True)

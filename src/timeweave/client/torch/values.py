@@ -39,7 +39,8 @@ def read(it: Any) -> Any:
         return it
     raise InputError(
         f"its type, {type(it).__name__}, cannot be loaded in place: name a tensor, an array, "
-        "a generator, a dict or a list that holds it, or an object with state_dict() and load_state_dict()"
+        "a generator, a dict or a list that holds it, or an object with state_dict() and "
+        "load_state_dict()"
     )
 
 
