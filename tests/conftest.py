@@ -14,6 +14,9 @@ LONGEST = (
     "tests/simulation/test_histories.py::test_no_history_breaks_a_promise[24]",
     "tests/test_sanitized_libraries.py",
     "tests/torch_backend/test_compiled_experts.py",
+    "tests/torch_backend/job/test_models.py",
+    "tests/torch_backend/job/test_programs.py",
+    "tests/torch_backend/job/test_unnamed_state.py",
 )
 
 settings.register_profile(

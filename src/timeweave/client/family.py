@@ -25,8 +25,6 @@ class Family:
         self.has_aborted = False  # some group, and has begun no call since
         self.is_under_run = False  # so the program may not reform
         self.is_applying = False  # `run` has called `apply`
-        self.refusal = "apply() must be local: make this call in compute()"  # for a call meanwhile
-        self.is_setting_up = False  # as while applying, but it may make subgroups
         self.closed_after: str | None = None  # the failure of a call in a group that is now closed
 
     def broken(self, reason: str) -> CollectiveError:
@@ -40,4 +38,4 @@ class Family:
 
     def check_call(self) -> None:
         if self.is_applying:
-            raise InputError(self.refusal)
+            raise InputError("apply() must be local: make this call in compute()")

@@ -456,8 +456,7 @@ class Group:
         self, ranks: Iterable[int], name: str, arrival_timeout_s: float | None, priority: int | None
     ) -> Group | None:
         self._channel.check_process()
-        if not self._family.is_setting_up:
-            self._family.check_call()
+        self._family.check_call()
         timeout_s = self.arrival_timeout_s if arrival_timeout_s is None else arrival_timeout_s
         priority = self.priority if priority is None else _read_priority(priority)
         chosen = {self.members[read_rank("a subgroup's rank", rank, self.size)] for rank in ranks}

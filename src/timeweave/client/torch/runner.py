@@ -61,19 +61,6 @@ class Runner:
         self._among = "" if in_order else f" among {terms.abridge(str(global_ranks))}"
         self._refuses_nan = os.environ.get("TORCH_DIST_NAN_CHECK") == "1"
         self.nan_checks: set[object] = set()  # in place of PyTorch's `NanCheckHook`s
-        self._use(group, ranks, timeout)
-
-    def renew(self, launch: Group) -> None:
-        """Go on with the same global ranks, in the launch's present generation."""
-        self.close()
-        numbers = {rank: number for number, rank in enumerate(self.global_ranks)}
-        places = [place for place, rank in enumerate(launch.members) if rank in numbers]
-        group = subgroup_apart(launch, places, self.kin[self], priority=self.group.priority)
-        assert group
-        group.timeout_s = self.group.timeout_s
-        self._use(group, [numbers[rank] for rank in group.members], self.timeout)
-
-    def _use(self, group: Group, ranks: Sequence[int], timeout: timedelta) -> None:
         self.group = group
         self._local = local = Neighbours(group) if len(set(group.hosts)) == 1 else None
         self.order = Order(most_open=1) if local else Order()
@@ -115,8 +102,7 @@ class Runner:
         runner = Runner(group, [numbers[member] for member in group.members], names, timeout)
         runner.kin, self.kin[runner] = self.kin, name
         runner.alarms, runner._launch = self.alarms, self._launch
-        if not group._family.is_under_run:  # a `Job` aborts all of its groups
-            self.alarms.start()
+        self.alarms.start()
         return runner
 
     def check(self) -> None:

@@ -17,7 +17,6 @@ from torch import Tensor
 from timeweave.client.torch.experts import gradients
 from timeweave.client.torch.experts.gradients import ANCHOR, BY_WEIGHTS, BY_X, RECORDING, new_link
 from timeweave.client.torch.experts.keys import (
-    EXPIRED,
     Dispatched,
     Route,
     count_rows,
@@ -35,7 +34,6 @@ from timeweave.client.torch.experts.sending import (
     dispatching,
 )
 from timeweave.client.torch.runner import Runner
-from timeweave.errors import InputError
 
 T = TypeVar("T")
 Gradients = Sequence[Tensor | None]
@@ -47,11 +45,6 @@ class TokenWork(Generic[T]):
     def __init__(self, started: Started, finish: Callable[[Any], T]) -> None:
         self._started, self._finish, self._is_recording = started, finish, torch.is_grad_enabled()
         self._results: list[T] = []
-        self._has_expired = False
-
-    def expire(self) -> None:
-        """For a `Job`'s own use."""
-        self._has_expired = True
 
     def is_completed(self) -> bool:
         return self._started.work.is_completed()
@@ -59,8 +52,6 @@ class TokenWork(Generic[T]):
     @torch.compiler.disable
     def wait(self, timeout: Any = None) -> T:
         """What the blocking call returns. It raises and times out as any `Work` does."""
-        if self._has_expired:
-            raise InputError(EXPIRED.format("a dispatch or a combine"))
         if not self._results:
             self._started.work.wait(timeout)
             with torch.set_grad_enabled(self._is_recording):

@@ -15,19 +15,12 @@ from timeweave.client.torch.runner import Runner
 from timeweave.client.torch.tensors import view
 from timeweave.errors import InputError
 
-EXPIRED = (
-    "a Job's state has kept {} from an earlier step, which a failure would lose: use it only in "
-    "the step that made it"
-)
-
 _numbers = itertools.count()
 _dispatched: WeakValueDictionary[int, Dispatched] = WeakValueDictionary()
 
 
 class Dispatched:
     """It is the memory of its key."""
-
-    has_expired = False
 
     def __init__(self, runner: Runner, handle: Handle) -> None:
         self.runner, self.handle, self._number = runner, handle, np.array([next(_numbers)])
@@ -47,11 +40,6 @@ class Route(NamedTuple):
     @property
     def handle(self) -> Handle:
         return find(self.key).handle
-
-    def expire(self) -> None:
-        """For a `Job`'s own use."""
-        if found := _dispatched.get(view(self.key).item()):
-            found.has_expired = True
 
 
 def link_of(route: Route) -> Tensor:
@@ -76,6 +64,4 @@ def make_key(runner: Runner, handle: Handle) -> Tensor:
 def find(key: Tensor) -> Dispatched:
     if (found := _dispatched.get(view(key).item())) is None:
         raise InputError("the route is a copy, and its original has been freed")
-    if found.has_expired:
-        raise InputError(EXPIRED.format("a route"))
     return found
