@@ -36,3 +36,5 @@ went on and closed before the restore leaves no trace, and the other half then w
 **What was left.** A rollback to a snapshot was not noticed. [The hosts are now asked](bugs/snapshot-goes-on-twice.md).
 
 **Tests.** `tests/client/simulation/test_lost_records.py` and `tests/storage/test_epochs.py`.
+
+**Replaced.** Nothing is guessed any more: see [the present design](one-history.md).

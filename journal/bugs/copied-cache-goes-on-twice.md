@@ -27,3 +27,5 @@ It also leaves the same two histories for `min_size` and for replacements. Only 
 **Tried, and undone.** After a start of all controllers, no host's word counted for a launch until that had been seen working. The test then passed. But `test_after_a_restart_most_go_on_without_a_silent_host` failed:
 after a plain restart, the half of a job whose fellows had died could never go on. Those two tests give the controllers the same store and the same request of ranks 2 and 3.
 The one that must be refused only has one more host that vouches for the launch, as a plain restart may have too.
+
+**Closed.** Caches no longer count. [The ranks' own memory decides](../one-history.md), and half of a job that fails while all controllers restart must be launched again. The test passes.

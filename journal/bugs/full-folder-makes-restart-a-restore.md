@@ -8,3 +8,5 @@ Found by a tester, which is a model, on a lone controller. Older grants were kep
 The present fault errs on the safe side. No other fix was tried.
 
 **Test.** `test_a_start_with_the_clusters_folder_full_makes_no_restore_of_the_next` is expected to fail.
+
+**Closed.** A start [writes no note, and every start is alike](../one-history.md). `test_a_start_writes_nothing_to_the_clusters_folder`.

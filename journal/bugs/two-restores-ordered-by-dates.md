@@ -9,3 +9,5 @@ Found by the model that wrote [the earlier fix](dates-let-old-disks-win.md), in 
 **Test.** `test_with_no_notes_neither_of_two_restores_outranks_the_other_whatever_the_clocks_said`. It replaces a test that demanded the right order, which by symmetry nothing can pass.
 
 **Cost.** With a read-only folder, even one disk of another restore makes the controllers refuse, if it is there when all of them start. While the rest are running it rejoins as before.
+
+**Closed.** A restore [lists the eras that it overrules](../one-history.md), so no date or note is needed. `test_most_disks_outvote_one_of_an_earlier_restore`.

@@ -5,6 +5,7 @@ import pytest
 
 import timeweave
 from tests.client.simulation.programs import Script, keywords, staged
+from tests.client.simulation.sharded import sharded, strike
 from timeweave import CollectiveError
 from timeweave.control.storage.store import EPOCH_KEY, Entry, new_epoch
 
@@ -300,3 +301,79 @@ def test_no_part_of_a_launch_goes_on_from_such_a_generation(is_back):
         stage.kernel.run(60)
         restore(stage.cluster, backup)
         assert stage.results(programs[2 * (not is_back) :]) == [True] * (2 + 2 * is_back)
+
+
+def restart_all(cluster, down_s):
+    """All controllers are down for so long, and come back with their disks."""
+    cluster.term.die()
+    cluster.entries[EPOCH_KEY] = Entry(EPOCH_KEY, new_epoch()[EPOCH_KEY], 1)
+    cluster.world.after(down_s, cluster.elect)
+
+
+@pytest.mark.parametrize("per_host", [1, 2])
+@pytest.mark.parametrize("kind", ["kill", "freeze", "cut", "exit"])
+def test_a_spare_takes_over_from_a_host_that_is_lost_while_all_controllers_are_down(kind, per_host):
+    with sharded(per_host=per_host) as job:
+        before = job.present
+        restart_all(job.cluster, 10)
+        strike(job, kind, "h0")
+        job.make_steps(3)
+        assert job.present == tuple("h4" if host == "h0" else host for host in before)
+
+
+@pytest.mark.parametrize("has_agent", [True, False])
+def test_half_go_on_after_a_restart_only_if_agents_saw_the_other_half_exit(has_agent):
+    def work(group):
+        group.barrier()
+        stage.sleep(10)
+        return group.reform().members
+
+    with staged(2) as stage:
+        stays, exits = stage.launch(work, range(2))
+        stage.kernel.run(4)
+        restart_all(stage.cluster, 20)
+        exits.die() if has_agent else stage.kill(1, exits)
+        (result,) = stage.results([stays])
+        assert result == (0,) if has_agent else "rank 1 may have gone on alone" in str(result)
+
+
+def test_half_of_an_older_subgroup_go_on_once_it_has_been_seen_working():
+    def work(group):
+        subgroup = group.subgroup(range(4))
+        subgroup.barrier()
+        stage.sleep(15)
+        return subgroup.reform().members
+
+    with staged(4) as stage:
+        programs = stage.launch(work, range(4))
+        stage.kernel.run(4)
+        restart_all(stage.cluster, 1)
+        stage.kernel.run(6)
+        for rank in 2, 3:
+            stage.kill(rank, programs[rank])
+        assert stage.results(programs[:2]) == [(0, 1)] * 2
+
+
+@pytest.mark.parametrize("kind", ["kill", "exit", "freeze"])
+def test_spares_take_the_place_of_most_hosts_only_if_those_are_known_to_have_ended(kind):
+    def start(host):
+        def compute(group, state):
+            stage.sleep(0.5)
+            group.barrier()
+            stepped_s[host] = stage.kernel.now()
+
+        job = timeweave.State(), compute, lambda *_: None, 10**6
+        options = keywords(stage.cluster, host, 5, host) | {"spares": 2}
+        return Script(stage.cluster, lambda: timeweave.run(*job, **options))
+
+    with staged(5) as stage:
+        stepped_s, scripts = {}, list(map(start, range(5)))
+        stage.kernel.run(10)
+        if kind == "freeze":
+            freeze(stage, scripts, (1, 2))
+        for host in (1, 2) * (kind != "freeze"):
+            stage.kill(host, scripts[host]) if kind == "kill" else scripts[host].die()
+        stage.kernel.run(55)
+        assert set(stepped_s) == ({0, 1, 2} if kind == "freeze" else {0, 1, 2, 3, 4})
+        stage.kernel.run(30)
+        assert stepped_s[0] > stage.kernel.now() - 2
