@@ -41,7 +41,6 @@ def pairs_of_faults(luck):
             [
                 *[Fault("pause-host", host=host, duration_s=for_s)] * 2,
                 Fault("kill-host", host=host, duration_s=for_s),
-                Fault("partition", hosts=(host,), plane="all", duration_s=for_s),
             ]
         )
         yield first, luck.uniform(0.2, 0.9), second

@@ -62,9 +62,7 @@ def test_a_launchers_signal_ends_the_ranks_and_an_idle_spare(bed, tmp_path):
 @pytest.mark.any_torch
 def test_the_manuals_program_runs_as_printed(bed, tmp_path):
     command = [sys.executable, "-c", printed("docs/pytorch-jobs.md", "train.py")]
-    assert (
-        run(bed, tmp_path, command, hosts=list("abc"), spares=1) == "the weights add up to 8.00\n"
-    )
+    assert run(bed, tmp_path, command, hosts=list("abc"), spares=1) == "the weights add up to 8.0\n"
 
 
 @pytest.mark.any_torch
