@@ -554,6 +554,11 @@ class Rendezvous:
             if any(join.spares for join in joins):
                 away = self._attendance.away(record, joins, exits)
                 waited_s = now - max(each.first_s for each in arrivals)
+                unheard = _unheard_since_a_restart(arrivals)
+                if any(now < each.last_s + RIVAL_LIFE_S for each in unheard.values()):
+                    meeting.wait(Wait("a host that was in the job may have stopped"))
+                    return
+                joins = [join for join in joins if join.ticket not in unheard]
         meeting.is_running = bool(members or alive) or any(join.running for join in joins)
         meeting.is_deserted = not meeting.is_running and self._attendance.is_deserted(record)
         facts = alive, quiet_s, waited_s, running, set(meeting.gave_up), contacts, absent
@@ -759,6 +764,17 @@ def _blame(kind: Kind, ranks: Collection[int], meeting: Meeting) -> Cause:
 def _failure(join: Join) -> str:
     reason = f"the group had failed for {name_ranks(join.ranks)}"
     return reason + (QUOTING + join.failure[:MAX_FAILURE_LENGTH]) * bool(join.failure)
+
+
+def _unheard_since_a_restart(arrivals: Sequence[Asking]) -> dict[str, Asking]:
+    """By ticket, the former members that have not asked since the last new process came.
+
+    With no member left to test them, one that had stopped would be given its old ranks, and would
+    then be waited for as a holder of the state.
+    """
+    new_s = max((each.first_s for each in arrivals if each.join.generation < 0), default=-inf)
+    former = (each for each in arrivals if each.join.generation >= 0 and each.join.admit)
+    return {each.join.ticket: each for each in former if each.last_s < new_s}
 
 
 def _contested(meeting: Meeting, arrivals: list[Asking], now: float) -> set[str]:
