@@ -149,8 +149,12 @@ def test_no_history_revives_a_revoked_grant():
     assert min(counts.values()) > 500 and len(counts) == 3
 
 
-def _has_one(self, keepers):
+def _has_one(self, keepers, untold=()):
     return bool(hosts_in(keepers) & self._holders)
+
+
+def _has_half(self, keepers, untold=()):
+    return 2 * len(hosts_in(keepers) & self._holders) >= len(hosts_in(keepers))
 
 
 def _hand_over_at_once(self, present):
@@ -170,7 +174,7 @@ def _believe_the_disk(self, stored, is_current, init=Keeping.__init__):
 
 BUGS = {
     "one host confirms": (Keeping, "_has_half", _has_one),
-    "half of the hosts recover": (
+    "too few hosts recover": (
         keeping,
         "_is_most",
         lambda n, it: 2 * n >= len(hosts_in(it)) - 1,
@@ -184,9 +188,8 @@ BUGS = {
 
 @pytest.mark.parametrize("bug", BUGS)
 def test_the_histories_catch_a_planted_bug(monkeypatch, bug):
-    if bug == "half of the hosts recover":  # while confirming stays as it is
-        half = lambda self, it: 2 * len(hosts_in(it) & self._holders) >= len(hosts_in(it))  # noqa: E731
-        monkeypatch.setattr(Keeping, "_has_half", half)
+    if bug == "too few hosts recover":  # while confirming stays as it is
+        monkeypatch.setattr(Keeping, "_has_half", _has_half)
     monkeypatch.setattr(*BUGS[bug])
     with pytest.raises(Revived):
         play(50_000)

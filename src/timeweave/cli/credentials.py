@@ -93,10 +93,8 @@ def grant(service: Service, name: str, output: Path, file: Path | None) -> None:
     folder = state.write_granted(token, output).path
     try:
         # Only its own grant is sent, since this copy of the file may be an old one.
-        if listed.allowed != [new] or service.call("GET", api.PATH, into=GrantsInfo).has_list:
-            info = service.call("POST", api.PATH, api.Allow(new), into=GrantsInfo)
-        else:
-            info = service.call("PUT", api.PATH, api.Apply([new], listed.revoked), into=GrantsInfo)
+        request = api.Allow(new, is_first=listed.allowed == [new])
+        info = service.call("POST", api.PATH, request, into=GrantsInfo)
         if new not in _spread(service, info).allowed:
             raise TimeweaveError("the controllers' list has changed meanwhile")
     except TimeweaveError as error:

@@ -63,7 +63,8 @@ class HoldingAnswer(msgspec.Struct):
 class Allow(msgspec.Struct, forbid_unknown_fields=True):
     """POST /v1/grants."""
 
-    grant: str
+    grant: str  # a new one, which no list has ever had
+    is_first: bool = False  # in the operator's file, so it may begin a list if there is none
 
 
 class Revoke(msgspec.Struct, forbid_unknown_fields=True):

@@ -258,7 +258,7 @@ async def list_grants(leader: Leader, request: web.Request) -> object:
 @endpoint("POST", grants.PATH, resumes=True)
 async def allow_grant(leader: Leader, request: web.Request) -> object:
     body = await _body(request, grants.Allow)
-    return await _change_grants(leader, lambda: leader.grants.allow(body.grant))
+    return await _change_grants(leader, lambda: leader.grants.allow(body))
 
 
 @endpoint("PUT", grants.PATH, resumes=True)

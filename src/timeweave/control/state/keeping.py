@@ -100,18 +100,21 @@ class Keeping:
             keepers = (present,) if is_over else (*grants.keepers, present)
             self.adopt(_listed(grants.allowed, grants.revoked, keepers))
 
-    def is_confirmed(self) -> bool:
-        """Rule 2. The caller must then make sure that it still leads."""
+    def is_confirmed(self, untold: frozenset[str] = frozenset()) -> bool:
+        """Rule 2. The caller must then make sure that it still leads.
+
+        `untold` are hosts that cannot have been sent any grant that the list has dropped.
+        """
         keepers = self.grants.keepers if self.grants else ()
-        return bool(keepers) and all(map(self._has_half, keepers))
+        return bool(keepers) and all(self._has_half(hosts, untold) for hosts in keepers)
 
     def unaware(self) -> set[str]:
         """The keepers that may hold an earlier list."""
         keepers = map(hosts_in, self.grants.keepers if self.grants else ())
         return set[str]().union(*keepers) - self._holders - self._down
 
-    def _has_half(self, keepers: str) -> bool:
-        return not _is_most(len(hosts_in(keepers) - self._holders - self._down), keepers)
+    def _has_half(self, keepers: str, untold: frozenset[str] = frozenset()) -> bool:
+        return not _is_most(len(hosts_in(keepers) - self._holders - self._down - untold), keepers)
 
 
 def _listed(allowed: Iterable[str], revoked: Iterable[str], keepers: Iterable[str]) -> GrantList:
