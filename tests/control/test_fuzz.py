@@ -15,7 +15,7 @@ from tests.control.conftest import ScriptedService
 from timeweave.control.api.endpoints import ENDPOINTS
 from timeweave.model.experts import Experts
 from timeweave.model.membership import Member, Membership
-from timeweave.remote import admin, messages, rendezvous, survey, telemetry
+from timeweave.remote import admin, grants, messages, rendezvous, survey, telemetry
 from timeweave.remote.connection import Refused
 
 NUMBERS = [0, -1, 1, 3, 2**31, 2**53 + 1, 2**62 - 1, 2**63, 2**64 - 1, 2**64, -(2**63) - 1, 10**400]
@@ -38,7 +38,7 @@ def valid_bodies(service, version):
     times = 4.0, 2.0, 0.1, "r0s0", 1, 0.3, 0.0, "r1s0", 0.1, {"a->b": 0.5}
     slow, stall = telemetry.SlowStep("job", "g", 3, "call", version, *times), telemetry.Stall(3, 1)
     counters = telemetry.Counters(late={"g": late}, slow_steps=[slow], stalls=[stall])
-    avoid = (("leaf0a", "spine0", 0),)
+    avoid, grant = (("leaf0a", "spine0", 0),), "ann:" + 16 * "0"
     return {
         "/v1/agents": [agent],
         "/v1/agents/heartbeat": [telemetry.Heartbeat(agent, counters, 5.0)],
@@ -58,6 +58,8 @@ def valid_bodies(service, version):
         ],
         "/v1/schedules/rollback": [admin.Rollback(version, "job"), admin.Rollback("", "job", 1)],
         "/v1/schedules/collect": [admin.Collect(["0" * 16], 1)],
+        grants.PATH: [grants.Allow(grant, True), grants.Apply([grant], ["bob:" + 16 * "1"], True)],
+        grants.REVOCATIONS_PATH: [grants.Revoke("ann", [grant])],
         "/v1/surveys": [survey.Round("s", 1, 0.0, {"r0s0": survey.Look()}, last=True)],
         "/v1/surveys/poll": [survey.Poll("r0s0", ("s", 1), survey.Trouble("cause"))],
     }

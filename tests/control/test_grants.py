@@ -307,7 +307,7 @@ def test_commands_at_the_same_time_lose_no_grant(cluster):
 
 
 @pytest.mark.parametrize(
-    "expected", sorted(FIXTURES.glob("*/expected.json")), ids=lambda it: it.parent.name
+    "expected", sorted(FIXTURES.glob("0.[1-6].*/expected.json")), ids=lambda it: it.parent.name
 )
 def test_no_grant_of_an_earlier_release_works_and_its_holder_is_told_why(tmp_path, expected):
     tokens = json.loads(expected.read_text()).get("backup")

@@ -12,7 +12,7 @@ import msgspec
 
 from timeweave.cli.options import FILE, PATH, state_option
 from timeweave.cli.service import Service, on_service, table
-from timeweave.errors import InputError, TimeweaveError, Unavailable
+from timeweave.errors import InputError, TimeweaveError
 from timeweave.model.hostlist import compress
 from timeweave.remote import grants as api
 from timeweave.remote import grants_file
@@ -126,7 +126,7 @@ def revoke(service: Service, name: str, file: Path | None, hosts_down: bool) -> 
     try:
         request = api.Revoke(name, own)
         info = service.call("POST", api.REVOCATIONS_PATH, request, into=GrantsInfo)
-    except Unavailable as error:
+    except TimeweaveError as error:
         raise TimeweaveError(f"{name} is not known to be revoked: {error}") from None
     revoked = [each for each in info.revoked if named_in(each) == name]
     if own:
