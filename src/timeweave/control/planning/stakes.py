@@ -63,7 +63,8 @@ class _Outlook:
         topology, index = self._topology, self._topology.index
         if avoided not in self._open:
             entries = set(avoided)
-            self._open[avoided] = self._open[()] & [not is_named(k, entries) for k in self._names]
+            named = np.array([is_named(k, entries) for k in self._names], bool)  # there may be none
+            self._open[avoided] = self._open[()] & ~named
         hosts = [index[host] for host in demand.hosts]
         barred = [index[host] for host in demand.no_relay if host in index]
         shunned = np.zeros(len(index), bool)
