@@ -198,3 +198,29 @@ def test_spares_that_join_later_take_over_from_a_drained_and_a_killed_host(tmp_p
         scene.put("stop")
         (steps, total), other = scene.each("end", range(2))
     assert total == 2 * steps and other == [steps, total]
+
+
+def has_a_large_shard(rank):
+    """A copy of it takes over 2 s, and no call of the program's may be planned for so long."""
+
+    def compute(group, state):
+        rank.put(f"at {state.step}")
+        if state.step:
+            rank.get("killed")
+        return group.timeout_s
+
+    def noise(seed):
+        return np.random.default_rng(seed).integers(1 << 62, size=360_000)
+
+    state, limits_s = timeweave.State(sharded={"own": noise(rank.id)}), set()
+    timeweave.run(state, compute, lambda _, limit_s: limits_s.add(limit_s), 2, timeout_s=4)
+    rank.put(f"end{state.rank}", [bool((state["own"] == noise(state.rank)).all()), *limits_s])
+
+
+def test_a_copy_of_the_state_may_take_longer_than_the_programs_calls(tmp_path):
+    with star(tmp_path, 3, slowdown=10_000) as scene:
+        scene.launch(has_a_large_shard, spares=1)
+        scene.get("at 1")
+        scene.fault("kill-host", host="h1")
+        scene.put("killed")
+        assert scene.each("end", range(2)) == [[True, 4]] * 2
