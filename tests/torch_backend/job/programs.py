@@ -139,10 +139,22 @@ def has_a_rank_that_raises(job):
             raise ZeroDivisionError
 
 
-def has_a_rank_that_breaks_once(job):
-    for step in count(job):
-        if (step, dist.get_rank()) == (6, 0) and is_first_time("break"):
+def has_a_rank_that_breaks(job, makes_a_call=False):
+    """Its call after the loop has the same arguments as the one in the other rank's step."""
+    total, own = torch.zeros(2), torch.Generator().manual_seed(dist.get_rank())
+    steps = job.steps(STEPS, replicated={"total": total}, sharded={"own": own})
+    for step in steps:
+        if (step, HOST) == (6, "a"):
             break
+        dist.all_reduce(term := torch.rand(2, generator=own))
+        report(step, total.add_(term))
+    if makes_a_call:
+        dist.all_reduce(ones := torch.ones(2))
+        say("sum", *ones.tolist())
+
+
+def has_a_rank_that_breaks_and_calls(job):
+    has_a_rank_that_breaks(job, makes_a_call=True)
 
 
 def hides_failures(job):

@@ -20,6 +20,8 @@ WITH_A_SPARE = (
     "destroys_its_groups:job",
     "has_a_rank_that_exits:job",
     "has_a_rank_that_raises:job",
+    "has_a_rank_that_breaks:job",
+    "has_a_rank_that_breaks_and_calls:job",
     "is_terminated:job",
     "draws_unseeded_in_its_setup:own:lose=6",
 )
@@ -27,7 +29,6 @@ WITH_NONE = (
     "enters_its_step:job",
     "makes_mistakes:own",
     "has_replicas_that_part:job",
-    "has_a_rank_that_breaks_once:job",
     "hides_failures:job",
     "always_fails:job",
     "keeps_the_time:job:crash=7",
@@ -108,8 +109,11 @@ def test_a_rank_that_raises_alone_is_replaced(ran):
     assert output.errors == ["ZeroDivisionError "]
 
 
-def test_a_rank_that_breaks_alone_is_resumed(ran):
-    assert_ends_well(ran, "has_a_rank_that_breaks_once")
+@pytest.mark.parametrize("case", ["has_a_rank_that_breaks", "has_a_rank_that_breaks_and_calls"])
+def test_a_rank_that_breaks_alone_meets_no_call_of_a_step_and_is_replaced(ran, case):
+    output = ran[case]
+    assert output.steps == ran["ordinary:plain"].steps and output.codes == [1, 0, 0], output
+    assert "do not match" in output.errors[0] and set(output.lines("sum")) <= {"2.0 2.0"}
 
 
 def test_a_failure_that_the_program_hides_is_still_a_failure(ran):

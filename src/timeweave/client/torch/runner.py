@@ -59,6 +59,7 @@ class Runner:
         self.log = Log(global_ranks)
         in_order = global_ranks == sorted(global_ranks)
         self._among = "" if in_order else f" among {terms.abridge(str(global_ranks))}"
+        self._phase = ""
         self._refuses_nan = os.environ.get("TORCH_DIST_NAN_CHECK") == "1"
         self.nan_checks: set[object] = set()  # in place of PyTorch's `NanCheckHook`s
         self.group = group
@@ -105,6 +106,10 @@ class Runner:
         self.alarms.start()
         return runner
 
+    def set_phase(self, words: str) -> None:
+        """From now on, this rank's collectives pair only with those of ranks in the same phase."""
+        self._phase = self.group.awaited.label = words
+
     def check(self) -> None:
         """Raises CollectiveError if the group is broken."""
         if reason := self.group.failure:
@@ -138,6 +143,8 @@ class Runner:
         checked = operands.datas if sent is None else Operands((), sent).datas
         if ordered := name in REDUCTIONS and terms.must_be_ordered(datas):
             agreed += f", {terms.DETERMINISTIC}"
+
+        agreed += self._phase
 
         def begin() -> list[Part]:
             # The group would poison the outputs, and it does not know what packed calls read.
