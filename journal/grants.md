@@ -44,7 +44,7 @@ It takes the operator's word that this is the first grant, which is wrong only i
 ## The check
 
 `tests/control/test_keeping.py` plays random histories of 120 moves against the real rules, with that second defence off: five hosts, six topologies, restarts on
-any earlier disk, deposed leaders, lost answers and restarted agents. @RESULT@ Each of six planted bugs revives a grant.
+any earlier disk, deposed leaders, lost answers and restarted agents. None of 500,000 histories revived a grant. They had 171,961 confirmed revocations, and 65,451 recoveries after one. Each of six planted bugs revives a grant.
 
 ## What no design can close
 

@@ -1,5 +1,6 @@
 """A revoked grant stays out whatever the controllers' disks say, and good ones need no operator."""
 
+import asyncio
 import contextlib
 import errno
 import json
@@ -10,19 +11,22 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from benchmarks.clusters import leaf_spine
 from benchmarks.service import LocalService
 from tests.client.ranks import Job, star
-from tests.control.granting import Keepers, Unplanned, admits, command, copy_of, grant
+from tests.control.granting import Keeper, Keepers, Unplanned, admits, command, copy_of, grant
 from tests.waiting import eventually
+from timeweave.agent.line import Line
 from timeweave.cli import credentials as cli
 from timeweave.control.state import grants
 from timeweave.errors import CollectiveError, InputError, Unavailable
 from timeweave.model.faults import Fault
 from timeweave.remote import credentials, grants_file
 from timeweave.remote.connection import Controllers, Refused
+from timeweave.remote.line import Joins, Kind, Replies
 from timeweave.remote.rendezvous import PATH, Answer, Join
 from timeweave.remote.statedir import GRANTS_FILE, StateDir
 from timeweave.testbed import api
@@ -188,6 +192,45 @@ def test_after_everything_has_restarted_grants_wait_for_the_file(cluster):
         assert json.loads(command(cluster.state, "grants", "apply", "--json"))["confirmed"]
         folders = cluster.ann, cluster.bob, StateDir(cluster.folder / "cy")
         assert list(map(admits, folders)) == [True, False, True]
+
+
+def test_with_no_list_only_running_ranks_that_their_agent_allows_reach_the_rendezvous(cluster):
+    def ask(granted, generation, is_allowed):
+        async def call():
+            line = Line(Controllers(cluster.state))
+            with contextlib.closing(line):
+                return await line.call(Kind.JOINS, joins, Replies, 30)
+
+        group = f"[{granted.owner}]g"
+        join = Join("job", group, "ticket", "r0s0", 1, (0,), 1, generation=generation)
+        joins = Joins(granted.token("api"), [msgspec.json.encode(join)], 0.1, is_allowed)
+        return asyncio.run(call())
+
+    cluster.revoke_bob(0, 1)
+    with cluster.running(2):
+        assert ask(cluster.ann, 0, True).places == [0]
+        for generation, is_allowed in (0, False), (-1, True):
+            with pytest.raises(Unavailable, match="grants apply"):
+                ask(cluster.ann, generation, is_allowed)
+        with pytest.raises(Refused, match="revoked"):
+            ask(cluster.bob, 0, True)
+
+
+def test_an_agent_that_has_restarted_admits_nobody_until_it_has_a_list(cluster):
+    async def admit(granted):
+        keeper.line = Line(Controllers(cluster.state))
+        with contextlib.closing(keeper.line):
+            await keeper.grants.admit(granted.token("ipc"))
+
+    keeper = Keeper("r0s0")
+    with cluster.running():
+        with pytest.raises(InputError, match=r"has no list of grants.*grants apply"):
+            asyncio.run(admit(cluster.ann))
+        cluster.file.write_text(cluster.file.read_text().replace("bob:", "other:"))
+        command(cluster.state, "grants", "apply", "--prune", "--timeout=1", fails=True)
+        asyncio.run(admit(cluster.ann))
+        with pytest.raises(InputError, match="has been revoked"):
+            asyncio.run(admit(cluster.bob))
 
 
 def test_an_old_copy_of_the_file_neither_revives_nor_drops_a_grant(cluster):
