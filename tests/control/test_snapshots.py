@@ -35,7 +35,7 @@ class Launch:
                 its, has_exited = self.entered[host], listing == "exited"
                 place = "g" + EXITED * has_exited, its.generation, (host,)
                 known = {"closed": has_exited, "ended": listing == "failed", "epoch": its.epoch}
-                beat.holdings = [Holding(*place, **known)]
+                beat.holdings = [Holding(*place, **known, launch=its.launch)]
             self.service.call("POST", "/v1/agents/heartbeat", beat)
 
     def go_on(self, *ranks, deaf=(), new=(), **fields):

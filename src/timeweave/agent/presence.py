@@ -165,7 +165,7 @@ class Reporter:
         if its.group == launch_name(its.group):
             self._exits.append(_Bequest("", its, ranks))
             place = launch_name(its.group) + EXITED, its.generation, ranks
-            self._exited[Holding(*place, closed=True, epoch=its.epoch)] = None
+            self._exited[Holding(*place, closed=True, epoch=its.epoch, launch=its.launch)] = None
             self.wake()
 
     def note_finished(self, family: str, ranks: tuple[int, ...]) -> None:

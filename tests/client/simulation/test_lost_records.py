@@ -377,3 +377,30 @@ def test_spares_take_the_place_of_most_hosts_only_if_those_are_known_to_have_end
         assert set(stepped_s) == ({0, 1, 2} if kind == "freeze" else {0, 1, 2, 3, 4})
         stage.kernel.run(30)
         assert stepped_s[0] > stage.kernel.now() - 2
+
+
+def test_the_exits_of_a_launch_that_a_restore_has_ended_do_not_hold_up_the_next():
+    def reforms_often(group):
+        for _ in range(3):
+            group.reform()
+        stage.sleep(100)
+
+    def work(group):
+        group.barrier()
+        stage.sleep(30)
+        return group.reform().members
+
+    with staged(4) as stage:
+        first = stage.launch(reforms_often, range(4))
+        stage.kernel.run(10)
+        for each in first:
+            each.die()
+        stage.kernel.run(5)
+        restore(stage.cluster, {})
+        programs = stage.launch(work, range(4))
+        stage.kernel.run(15)
+        restart_all(stage.cluster, 1)
+        stage.kernel.run(6)
+        for rank in 2, 3:
+            stage.kill(rank, programs[rank])
+        assert stage.results(programs[:2]) == [(0, 1)] * 2

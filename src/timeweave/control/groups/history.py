@@ -19,9 +19,9 @@ Processes that replace every rank are a new launch, to which only rule 5 applies
 
 from __future__ import annotations
 
-from collections import defaultdict
-from collections.abc import Sequence, Set
+from collections.abc import Iterator, Sequence, Set
 from dataclasses import dataclass, field
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -37,20 +37,24 @@ _RESTARTED = "all controllers have restarted, perhaps on older data"
 
 
 @dataclass(slots=True)
-class Seen:
-    """The ranks that agents have listed in one generation during this term."""
+class _Seen:
+    """The ranks that agents have listed in one generation."""
 
+    generation: int
     entered: set[int] = field(default_factory=set)
     working: set[int] = field(default_factory=set)
-    exited: set[int] = field(default_factory=set)
 
 
 class Listings:
-    """All that the agents' heartbeats have said of generations. Kept for one term."""
+    """What the agents' heartbeats have said of generations. Kept for one term.
+
+    The agents of earlier releases name no epoch.
+    """
 
     def __init__(self) -> None:
         self._last: dict[str, Sequence[Holding]] = {}  # by host
-        self._groups: dict[str, dict[tuple[int, str], Seen]] = {}  # then by generation and epoch
+        self._exits: dict[str, list[Holding]] = {}  # of those
+        self._groups: dict[str, dict[str, _Seen]] = {}  # then by epoch: its latest generation
 
     def note(self, host: str, holdings: Sequence[Holding]) -> None:
         if self._last.get(host) == holdings:
@@ -58,35 +62,49 @@ class Listings:
         if len(self._groups) > MAX_GROUPS:  # the next heartbeats list what still runs
             self._last, self._groups = {}, {}
         self._last[host] = holdings
-        for each in (it for it in holdings if not it.closed or it.group.endswith(EXITED)):
-            generations = self._groups.setdefault(
-                each.group.removesuffix(EXITED), defaultdict(Seen)
-            )
-            seen = generations[each.generation, each.epoch]
-            seen.entered.update(each.ranks)
-            if each.closed:
-                seen.exited.update(each.ranks)
-            elif not each.ended:
-                seen.working.update(each.ranks)
-            if len(generations) > 2:  # the store has the latest, or lacks it too
-                del generations[min(generations)]
+        self._exits[host] = [each for each in holdings if each.group.endswith(EXITED)]
+        for each in (it for it in holdings if not it.closed):
+            epochs = self._groups.setdefault(each.group, {})
+            if each.epoch not in epochs or epochs[each.epoch].generation < each.generation:
+                epochs[each.epoch] = _Seen(each.generation)
+            if (seen := epochs[each.epoch]).generation == each.generation:
+                seen.entered.update(each.ranks)
+                seen.working.update(() if each.ended else each.ranks)
 
-    def of(self, its: Membership) -> Seen:
-        """The agents of earlier releases name no epoch."""
-        seen = self._groups.get(its.group, {})
-        return seen.get((its.generation, its.epoch)) or seen.get((its.generation, "")) or Seen()
+    def entered(self, its: Membership) -> set[int]:
+        return self.exited(its).union(*(seen.entered for seen in self._seen(its)))
+
+    def working(self, its: Membership) -> set[int]:
+        """At any time in this term."""
+        return set[int]().union(*(seen.working for seen in self._seen(its)))
+
+    def exited(self, its: Membership) -> set[int]:
+        return ranks_of(it for it in self._exits_from(its) if _is(its, it.generation, it.epoch))
 
     def contradict(self, its: Membership) -> bool:
         """Whether some process has been in a later generation, or in another with this number."""
-        return any(
-            number > its.generation or (number == its.generation and epoch not in (its.epoch, ""))
-            for number, epoch in self._groups.get(its.group, ())
-        )
+        known = [
+            (seen.generation, epoch) for epoch, seen in self._groups.get(its.group, {}).items()
+        ]
+        known += ((each.generation, each.epoch) for each in self._exits_from(its))
+        return any(it[0] >= its.generation and not _is(its, *it) for it in known)
 
     def confirm(self, its: Membership) -> bool:
         """Rule 3."""
-        is_working = self.of(its).working >= ranks_of(its.members)
+        is_working = self.working(its) >= ranks_of(its.members)
         return bool(its.members) and is_working and not self.contradict(its)
+
+    def _seen(self, its: Membership) -> Iterator[_Seen]:
+        epochs = self._groups.get(its.group, {})
+        return (seen for epoch, seen in epochs.items() if _is(its, seen.generation, epoch))
+
+    def _exits_from(self, its: Membership) -> Iterator[Holding]:
+        listed = chain(*(self._exits.get(member.host, ()) for member in its.members))
+        return (it for it in listed if it.group == its.group + EXITED and it.launch == its.launch)
+
+
+def _is(its: Membership, generation: int, epoch: str) -> bool:
+    return generation == its.generation and epoch in (its.epoch, "")
 
 
 def is_current(record: Record, whole: Record | None, epoch: str) -> bool:
@@ -128,7 +146,7 @@ def _min_size(members: Sequence[Join]) -> int:
 
 
 def with_quorums(
-    record: Record, formed: Record, joins: Sequence[Join], ended: Set[int], seen: Seen
+    record: Record, formed: Record, joins: Sequence[Join], ended: Set[int], listings: Listings
 ) -> Record | Wait:
     """Rules 1 and 2, for the generation that `decide` has formed from `record`.
 
@@ -143,7 +161,7 @@ def with_quorums(
     late = (j for j in joins if j.generation >= 0 and hosts.get(j.ranks[0]) == j.host)
     own = [*members, *late]
     stayed = ranks_of(join for join in own if join.ticket in formed.tickets)
-    entered = seen.entered | ranks_of(j for j in members if j.generation == old.generation)
+    entered = listings.entered(old) | ranks_of(j for j in members if j.generation == old.generation)
     has_stepped = any(join.progress.committed > old.committed_step for join in members)
     unproven = () if has_stepped or entered >= everybody else record.unproven
     if stayed == everybody == ranks_of(formed.membership.members):
@@ -168,14 +186,14 @@ def objection(record: Record, joins: Sequence[Join], listings: Listings) -> Wait
         return Wait(f"{_RESTARTED}, and {lack}: start a new launch")
     if not members:
         return None
-    seen = listings.of(old)
-    doubted = ranks_of(old.members) - ranks_of(members) - seen.working - seen.exited
+    exited = listings.exited(old)
+    doubted = ranks_of(old.members) - ranks_of(members) - listings.working(old) - exited
     # One that has outlived its agent, or cannot hold the state, can have been counted as ended.
     agents = {member.host: member.incarnation for member in old.members}
     orphans = ranks_of(j for j in members if agents.get(j.host, 0) not in (0, j.incarnation))
     orphans |= ranks_of(j for j in members if not fits(j, j.ranks))
     min_size = min((join.min_size for join in members if join.min_size), default=0)
-    if not may_have_gone_on(_places(record), doubted, seen.exited | orphans, min_size):
+    if not may_have_gone_on(_places(record), doubted, exited | orphans, min_size):
         return None
     return Wait(
         f"{_RESTARTED}, and {name_ranks(doubted)} may have gone on alone before that: bring them "

@@ -607,7 +607,7 @@ class Rendezvous:
         old, away = record.membership, self._attendance.away(record, joins, exits)
         silent = ranks_of(it.member for it in away if it.newest.origin > old.generation)
         ended = ranks_of(old.members) - silent
-        return history.with_quorums(record, formed, joins, ended, self._listings.of(old))
+        return history.with_quorums(record, formed, joins, ended, self._listings)
 
     def _out_of_reach(self, record: Record | None, others: Sequence[Asking]) -> set[str]:
         """The tickets of outsiders with whom the members could get no schedule."""
