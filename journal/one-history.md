@@ -38,7 +38,8 @@ So the record keeps one quorum for each generation since the last that every ran
 - The first rule counted only the members that stay. It stopped a job whose two replacements had arrays that did not fit, and were about to raise. Those now count as ended.
 - Exits were to be taken from the reports that agents already made. Those are sent once, and are lost while no controller answers. Heartbeats now list them for ten minutes.
 - A generation's number does not name it. After two rollbacks, two generations can share one, and the ranks of one would vouch for the other. So a membership names its epoch.
-- Giving the doubt as the reason for every wait misled, while the first of many ranks had come. It is now given only when nothing else is in the way.
+- Giving the doubt as the reason for every wait misled, while the first of many ranks had come. Giving it only when nothing else was in the way
+  told the last rank to give up that too few had come. So it is given from the first time that it decides.
 
 **What it costs.** A job that loses half of its hosts, or `min_size` ranks, between the controllers' stop and their first heartbeats must be launched again. In 0.6 it went on if the
 lost hosts' agents were back. No rule can allow that and be safe, as [the bug's file](bugs/copied-cache-goes-on-twice.md) shows. `min_size` is an argument of each reform, so the controllers

@@ -36,6 +36,10 @@ from timeweave.remote.rendezvous import EXITED, Holding, Join, name_ranks
 _RESTARTED = "all controllers have restarted, perhaps on older data"
 
 
+class Doubt(Wait):
+    """The launch may have gone on elsewhere."""
+
+
 @dataclass(slots=True)
 class _Seen:
     """The ranks that agents have listed in one generation."""
@@ -178,12 +182,12 @@ def with_quorums(
     return replace(formed, unproven=quorums)
 
 
-def objection(record: Record, joins: Sequence[Join], listings: Listings) -> Wait | None:
+def objection(record: Record, joins: Sequence[Join], listings: Listings) -> Doubt | None:
     """Rules 4 and 5, for a record that is not current."""
     old, members = record.membership, list(filter(record.has_member, joins))
     if listings.contradict(old):
         lack = "have no record of this group's latest generation"
-        return Wait(f"{_RESTARTED}, and {lack}: start a new launch")
+        return Doubt(f"{_RESTARTED}, and {lack}: start a new launch")
     if not members:
         return None
     exited = listings.exited(old)
@@ -195,7 +199,7 @@ def objection(record: Record, joins: Sequence[Join], listings: Listings) -> Wait
     min_size = min((join.min_size for join in members if join.min_size), default=0)
     if not may_have_gone_on(_places(record), doubted, exited | orphans, min_size):
         return None
-    return Wait(
+    return Doubt(
         f"{_RESTARTED}, and {name_ranks(doubted)} may have gone on alone before that: bring them "
         "back, or start a new launch"
     )

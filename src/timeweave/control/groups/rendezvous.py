@@ -570,6 +570,9 @@ class Rendezvous:
             is_current = history.is_current(record, whole, epoch)
             objection = None if is_current else self._objection(record, joins)
             outcome = objection or self._with_quorums(record, outcome, joins, exits)
+        elif record and not is_new and reforming and isinstance(meeting.waiting, history.Doubt):
+            # It is still the cause when some of those who came have given up.
+            outcome = history.objection(record, joins, self._listings) or outcome
         if isinstance(outcome, Wait):
             meeting.wait(outcome)
             if record and outcome.missing:
