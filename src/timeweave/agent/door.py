@@ -175,7 +175,7 @@ class Door:
             awaits_root = any(group.is_root_worth_waiting_for for group in groups)
             if now_s > start_s + (PAUSED_ROOT_S if awaits_root else FAREWELL_S):
                 break
-            if awaits_root or any(each.is_entering or each.group for each in self.connections):
+            if awaits_root or any(each.joining or each.group for each in self.connections):
                 needed_s = now_s
             elif self.node.retired or now_s > needed_s + TELLING_S:
                 break

@@ -27,7 +27,6 @@ from timeweave.protocol.telemetry.open_calls import open_calls, with_members
 from timeweave.pump.pump import Lane
 from timeweave.remote.addressing import check_neighbour_table
 from timeweave.remote.admin import DEFAULT_JOB
-from timeweave.remote.boot import boot_id
 from timeweave.remote.connection import Controllers, Refused
 from timeweave.remote.line import Kind
 from timeweave.remote.locations import Locations
@@ -303,7 +302,6 @@ class Errands:
         counters = site.recent.report(now_s)
         counters.lost_share = self._packet_loss.take()
         beat = Heartbeat(self._registration, counters, now_s, *details, self.holdings())
-        beat.boot = boot_id()
         try:
             return await self._line.call(Kind.HEARTBEAT, beat, HeartbeatAnswer, CALL_TIMEOUT_S)
         except (TimeweaveError, asyncio.CancelledError) as error:

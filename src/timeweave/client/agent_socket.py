@@ -16,7 +16,6 @@ import msgspec
 from timeweave.agent import ipc
 from timeweave.agent.beacon import own_beacon
 from timeweave.agent.pulse import own_pulse, peer_pid
-from timeweave.client.exit_status import send_at_exit
 from timeweave.client.memory import MemoryFile, Region
 from timeweave.errors import CollectiveError
 from timeweave.remote.credentials import REVOKED
@@ -183,10 +182,6 @@ class AgentSocket:
 
     def send_packet(self, packet: bytes) -> None:
         self._socket.send(packet, socket.MSG_NOSIGNAL)
-
-    def send_exit_status(self) -> None:
-        """Once Python has ended. The connection stays open until then."""
-        send_at_exit(self._socket.fileno())
 
     def offer(self, message: ipc.ToAgent) -> bool:
         """Send if that can be done without waiting, and say whether it could."""

@@ -3,11 +3,3 @@
 from pathlib import Path
 
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")  # that Linux draws anew after each boot
-
-
-def boot_id() -> str:
-    """Empty if it is hidden."""
-    try:
-        return BOOT_ID.read_text().strip()
-    except OSError:
-        return ""

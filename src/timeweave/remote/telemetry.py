@@ -142,7 +142,6 @@ class Heartbeat(msgspec.Struct):
     stopping: bool = False  # in order, so the end of this connection is no death
     launches: list[str] = []  # that have a group on its host
     holdings: list[Holding] = []
-    boot: str = ""  # its kernel's boot id. No process outlives a change of it
 
 
 class TraceRequest(msgspec.Struct):

@@ -32,7 +32,6 @@ def test_so_it_does_if_nothing_starts_the_rebooted_hosts_rank_again():
         job.run(10)
         job.cluster.agents["h1"].die()
         job.end(job.ranks[1])
-        job.cluster.boots["h1"] += 1
         job.cluster.start_agent("h1")
         job.may_load = True
         is_prompt = job.run(40, lambda: job.loads)
@@ -42,15 +41,13 @@ def test_so_it_does_if_nothing_starts_the_rebooted_hosts_rank_again():
             raise TimeoutError
 
 
-@pytest.mark.parametrize("is_another_machine", [False, True])
-def test_a_new_agent_with_no_reboot_does_not_end_the_wait_for_a_paused_holder(is_another_machine):
+def test_a_new_agent_does_not_end_the_wait_for_a_paused_holder():
     with sharded(spares=2) as job:
         job.freeze([job.cluster.agents["h1"]])
         job.freeze([job.ranks[1]], 60)
         strike(job, "kill", "h0")
         job.run(10)
         job.cluster.agents["h1"].die()
-        job.cluster.boots["h1"] += is_another_machine
         job.cluster.start_agent("h1")
         job.make_steps(3)
         assert not job.loads

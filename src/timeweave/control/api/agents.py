@@ -41,7 +41,6 @@ def hear_heartbeat(
     if must_settle := cluster.register(agent):
         leader.planning.poke()
     leader.groups.note_launches(agent.host, heartbeat.launches)
-    leader.rendezvous.deaths.note_boot(agent.host, agent.incarnation, heartbeat.boot)
     leader.rendezvous.note_holdings(agent.host, heartbeat.holdings)
     traces = leader.telemetry.hear(heartbeat)
     answer = HeartbeatAnswer(traces, leader.surveys.running, cluster.settings.revision)

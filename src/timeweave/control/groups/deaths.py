@@ -48,8 +48,6 @@ class Deaths:
         self._hung_up = _table()  # and ranks: when, in which generation and on which host
         self._hung_up_s = -inf  # the latest of those, since most looks can then be spared
         self._latest: dict[str, tuple[int, float]] = {}  # each host's, and since when
-        self._boots: LRUCache[int, str] = LRUCache(MAX_ENTRIES)  # by agent, as in `Heartbeat`
-        self._host_boots: dict[str, str] = {}
         self._orderly: LRUCache[int, None] = LRUCache(MAX_ENTRIES)  # agents that stopped so
         self._outlived: TTLCache[int, None] = _table()  # agents, by some of their ranks
         self._survived: LRUCache[int, None] = LRUCache(MAX_ENTRIES)  # the same, for good
@@ -105,14 +103,6 @@ class Deaths:
         is_last = self.is_latest(host, incarnation)
         for_s = ORPHANS_S if is_missed and incarnation not in self._outlived else GRACE_S
         return is_last and incarnation not in self._orderly and self.has_ended(incarnation, for_s)
-
-    def note_boot(self, host: str, incarnation: int, boot: str) -> None:
-        """Of the host's present agent. It is empty if that cannot tell."""
-        self._boots[incarnation] = self._host_boots[host] = boot
-
-    def _has_rebooted(self, host: str, incarnation: int) -> bool:
-        then, now = self._boots.get(incarnation), self._host_boots.get(host)
-        return bool(then and now) and then != now
 
     def took_its_ranks(self, incarnation: int) -> bool:
         """It has crashed, and no rank says that it has outlived it.
