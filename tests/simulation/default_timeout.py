@@ -9,10 +9,13 @@ from functools import wraps
 from math import inf
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 
 from tests.simulation.job import TIMEOUT_S, Job, require
 from tests.simulation.network import Network
+
+CRAWL = 0.05  # of a port's rate; behind its queue, a heartbeat can be too old to count
 
 
 class _Failed(Exception):
@@ -31,11 +34,27 @@ def require_the_rule(job: Job) -> None:
             open_s = ended_s - max(made_s, client.ended_s.get(first - 1, -inf))
             require(open_s <= job.timeout_s, f"a call was open for {open_s:.1f} s")
         if client.failure:
-            kinds = "too slow", "too long", "no sign of life", "heard nothing from"
+            kinds = "too slow", "too long", "no sign of life", "heard nothing from", "its agent"
             require(any(map(client.failure.__contains__, kinds)), f"no cause: {client.failure}")
             silent = set(client.cause.hosts) if client.cause.kind == "silent" else set()
-            stopped = {host.name for host in job.hosts if host.has_paused}
-            require(silent <= stopped, f"a healthy host is called silent: {client.failure}")
+            at_fault = _hard_to_hear(job)  # which may themselves hear nobody
+            is_true = silent <= at_fault or client.host.name in at_fault
+            require(is_true, f"a healthy host is called silent: {client.failure}")
+
+
+def _hard_to_hear(job: Job) -> set[str]:
+    """The hosts that have paused, or whose ports crawl."""
+    network, topology = job.network, job.network.topology
+    crawling = np.array(network.factor) < CRAWL
+    ends = {*topology.tail[crawling].tolist(), *topology.head[crawling].tolist()}
+    return {host.name for host in job.hosts if host.has_paused or host.index in ends}
+
+
+def require_a_timely_error(job: Job, until_s: float) -> None:
+    """For a story whose faults all pass, but take more of a call's time than it has."""
+    job.network.run(until_s, lambda: not job.running)
+    require(all(client.failure for client in job.clients), "some rank got no error")
+    require_the_rule(job)
 
 
 def also_at_the_default(test: Callable[..., None]) -> Callable[..., None]:

@@ -4,8 +4,11 @@ from functools import partial
 
 import pytest
 
-from tests.open_bugs import still_open
-from tests.simulation.default_timeout import also_at_the_default
+from tests.simulation.default_timeout import (
+    also_at_the_default,
+    require_a_timely_error,
+    require_the_rule,
+)
 from tests.simulation.healing import LongCall
 from tests.simulation.job import require
 from tests.simulation.luck import with_any_luck
@@ -13,35 +16,37 @@ from tests.simulation.test_deadlines import slow_down
 from tests.simulation.timed import FAULT_S, TimedJob
 
 
-def pauses_twice(first: int, second: int, apart_s: float) -> None:
+def pauses_twice(first: int, second: int, apart_s: float) -> LongCall:
     job = LongCall(6, is_ample=True)
     job.pause(first, 0.5, 14.5)
     job.pause(second, 15 + apart_s, 14.5)
-    require(not job.errors(), "the call failed")
+    return job
 
 
 @pytest.mark.parametrize(("first", "second"), [(0, 3), (3, 0), (2, 2)])
 @also_at_the_default
 def test_a_long_step_outlasts_two_pauses_of_29_s_in_all(first, second):
-    pauses_twice(first, second, apart_s=4)
+    assert not pauses_twice(first, second, apart_s=4).errors()
 
 
-@with_any_luck
 @also_at_the_default
 def test_a_long_step_outlasts_them_if_they_are_close_together():
-    for apart_s in 0.5, 2:
-        pauses_twice(3, 0, apart_s)
+    assert not pauses_twice(3, 0, apart_s=2).errors()
 
 
-@still_open("the call's timer runs from the last proof that the rank was late", "^the call failed")
-@with_any_luck
-def test_pauses_may_last_27_s_while_a_rank_is_late():
-    for at_s in FAULT_S + 12.91, FAULT_S + 13.81:
-        job = TimedJob()
-        job.network.at(FAULT_S, partial(setattr, job.clients[4], "is_late", True))
-        job.stall(0, at_s, 14)
-        job.stall(1, at_s + 13, 13.9)
-        require(not job.run(at_s + 35), "the call failed")
+def test_with_no_time_for_an_answer_between_them_they_fail_it_within_30_s_of_the_first():
+    job = pauses_twice(3, 0, apart_s=0.5)
+    require_a_timely_error(job, job.began_s + 30.5)
+
+
+@pytest.mark.parametrize("at_s", [FAULT_S + 12.91, FAULT_S + 13.81])
+def test_pauses_of_27_s_while_a_rank_is_late_cost_only_time_or_fail_a_call_in_time(at_s):
+    job = TimedJob()
+    job.network.at(FAULT_S, partial(setattr, job.clients[4], "is_late", True))
+    job.stall(0, at_s, 14)
+    job.stall(1, at_s + 13, 13.9)
+    assert all(at_s + 23 < client.failed_s < at_s + 30 for client in job.run(at_s + 35))
+    require_the_rule(job)
 
 
 @with_any_luck

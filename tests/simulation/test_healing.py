@@ -8,7 +8,7 @@ from functools import partial
 import pytest
 
 from tests.simulation.crawling import run_crawling
-from tests.simulation.default_timeout import also_at_the_default
+from tests.simulation.default_timeout import also_at_the_default, require_a_timely_error
 from tests.simulation.healing import LongCall, crawl, run_healing
 from tests.simulation.job import Job, Version, ample_s
 from tests.simulation.test_deadlines import cut_off, drop_large_packets, slow_down
@@ -151,7 +151,8 @@ def test_a_connection_that_starves_in_a_slow_step_has_its_turn(monkeypatch):
 
     def starving(step, for_s):
         starved_s = job.network.now - job.began_s - 14
-        is_starved = starved_s > for_s and step is job.clients[1].member.step
+        own = job.clients[1]
+        is_starved = starved_s > for_s and not own.failure and step is own.member.step
         return {3: starved_s} if is_starved else real(step, for_s)
 
     monkeypatch.setattr(Step, "deaf_peers", starving)
@@ -177,7 +178,7 @@ def test_a_rerun_is_not_judged_by_a_host_that_is_due_little(monkeypatch):
     job, real = LongCall(2, is_ample=True), Step.progress.fget
 
     def is_quiet(step):
-        return step is job.clients[4].group.member.step
+        return not job.clients[4].failure and step is job.clients[4].group.member.step
 
     due = property(lambda step: 1000 if is_quiet(step) else 1 << 20)
     monkeypatch.setattr(Step, "due_bytes", due, raising=False)
@@ -205,9 +206,8 @@ def test_nor_does_their_slow_pace_hide_a_host_that_frames_do_not_reach():
     assert network.now < 40
 
 
-@also_at_the_default
-def test_a_step_whose_agents_are_short_of_processor_time_is_left_to_finish():
-    job = LongCall(1).allow(300)
+def test_a_step_whose_agents_are_short_of_processor_time_fails_in_time():
+    job = LongCall(1)
     free_s = dict.fromkeys(job.hosts, 0.0)
 
     def push_slowly(host, push, handle, data):
@@ -218,7 +218,7 @@ def test_a_step_whose_agents_are_short_of_processor_time_is_left_to_finish():
 
     for host in job.hosts:
         host.pump.push = partial(push_slowly, host, host.pump.push)
-    assert not job.errors()
+    require_a_timely_error(job, job.began_s + 30)
 
 
 @also_at_the_default

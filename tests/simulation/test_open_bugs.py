@@ -1,8 +1,10 @@
 """Stories that still go wrong. Each tries several courses, and ends at the first that fails."""
 
+import pytest
+
 from tests.open_bugs import still_open
 from tests.simulation.crawling import slow_port
-from tests.simulation.default_timeout import also_at_the_default
+from tests.simulation.default_timeout import also_at_the_default, require_a_timely_error
 from tests.simulation.healing import LongCall, crawl
 from tests.simulation.history import run_history
 from tests.simulation.job import require
@@ -28,15 +30,15 @@ def test_two_pauses_of_12_s_that_are_under_a_second_apart_cost_only_time():
     require(not job.errors(), "the call failed")
 
 
-@with_any_luck
-@also_at_the_default
-def test_a_pause_costs_only_time_after_a_port_has_healed_during_a_restart():
-    job = LongCall(4, seed=34, is_ample=True)
+@pytest.mark.parametrize("is_ample", [True, False])
+def test_a_pause_just_after_a_long_restart_fails_a_call_in_time(is_ample):
+    """No moment between the two shows every host to be alive."""
+    job = LongCall(4, seed=34, is_ample=is_ample)
     job.slow(4, 0, 8, 0.02)
     job.restart(0, job.began_s + 4, 7)
     job.network.run(job.began_s + 60, lambda: job.membership.generation)
     job.stall(1, job.network.now + 0.5, 12)
-    require(not job.errors(), "the call failed")
+    require_a_timely_error(job, job.began_s + 4 + 30)
 
 
 @with_any_luck

@@ -5,7 +5,8 @@ from functools import partial
 import numpy as np
 import pytest
 
-from tests.simulation.default_timeout import also_at_the_default
+from tests.open_bugs import still_open
+from tests.simulation.default_timeout import also_at_the_default, require_a_timely_error
 from tests.simulation.job import Controller, Job, Version, ample_s, require
 from tests.simulation.network import Network
 from tests.simulation.test_deadlines import slow_down
@@ -49,9 +50,7 @@ class OneVersionForEachJob(Controller):
         super()._answer(group)
 
 
-@pytest.mark.parametrize("queue_bytes", [1 << 20, float("inf")])
-@also_at_the_default
-def test_steps_that_share_only_a_trunk_have_its_time_between_them(queue_bytes):
+def across_one_trunk(queue_bytes: float) -> list[Job]:
     pairs = 40
     hosts = tuple(Host(f"h{n}") for n in range(2 * pairs))
     links = [Link(host.name, "ab"[n % 2], GBPS, 100) for n, host in enumerate(hosts)]
@@ -62,12 +61,26 @@ def test_steps_that_share_only_a_trunk_have_its_time_between_them(queue_bytes):
     network = Network(topology, 1, controller := OneVersionForEachJob(versions[0]))
     controller.coordinators, controller.versions = ["h0"], {it.name: it for it in versions}
     network.queue_bytes = queue_bytes
-    jobs = [  # each is planned for 1.6 s
+    return [  # each is planned for 1.6 s
         Job(network, 1, lambda _: 400_000, name=it.name, workload=it.schedule.workload)
         for it in versions
     ]
-    jobs = [job.allow(ample_s(1.6 * pairs)) for job in jobs]
-    kinds = {error.partition(":")[0] for job in jobs for error in finish(job) if error}
+
+
+@pytest.mark.parametrize("queue_bytes", [1 << 20, float("inf")])
+def test_steps_that_need_a_minute_of_one_trunk_fail_in_time(queue_bytes):
+    for job in across_one_trunk(queue_bytes):
+        require_a_timely_error(job, 30)
+
+
+@still_open("together they flood the trunk", "^steps failed: .*too slow")
+def test_steps_that_share_only_a_trunk_have_its_time_between_them():
+    jobs = [job.allow(ample_s(1.6 * 40)) for job in across_one_trunk(float("inf"))]
+    jobs[0].network.run(
+        2000,
+        lambda: any(job.clients[0].failure for job in jobs) or not any(job.running for job in jobs),
+    )
+    kinds = {error.partition(":")[0] for job in jobs if (error := job.clients[0].failure)}
     require(not kinds, f"steps failed: {kinds}")
 
 

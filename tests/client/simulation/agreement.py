@@ -302,9 +302,10 @@ class Generation:
         left_s = limits.CLIENT_GIVES_UP_S - (now_s - since_s) * bool(trouble)
         if not self._moving and not trouble:
             self._late_s = now_s
+        ages_s = now_s - self._late_s, now_s - since_s
         for client, seat in self._clients.items():
             if seat.calls and not seat.agent.stopped:
-                seat.agent.after(0, client.beat, left_s, trouble, 0.0, 0.0, now_s - self._late_s)
+                seat.agent.after(0, client.beat, left_s, trouble, *ages_s)
 
 
 def _results(calls) -> list[bytes]:

@@ -15,7 +15,7 @@ def move(group, length=1):
     return bool(group.recv(data, 0) if group.rank else group.send(data, 1))
 
 
-def slow_steps(monkeypatch, stage, for_s, is_long=False):
+def slow_steps(monkeypatch, stage, for_s):
     """Every step takes this long, and the agents see no trouble in that."""
 
     def round_later(self, tell, *rest, real=agreement.Generation._round):
@@ -23,8 +23,6 @@ def slow_steps(monkeypatch, stage, for_s, is_long=False):
             return real(self, tell, *rest)
         for client, seat in self._clients.items():
             seat.agent.after(0, client.all_called, self._step)
-            if is_long:
-                seat.agent.after(0, client.beat, 29.0, "", 0.0, for_s, -np.inf)
         stage.cluster.world.after(for_s, lambda: self.verdict or real(self, tell, *rest))
 
     monkeypatch.setattr(agreement.Generation, "_round", round_later)
@@ -51,11 +49,22 @@ def test_the_steps_of_one_call_share_its_thirty_seconds(call, monkeypatch):
         assert all(29 < each < 30 for each in stage.results(stage.launch(work, range(2))))
 
 
-def test_a_restart_only_pauses_a_message_that_has_moved_for_longer_than_the_timeout(monkeypatch):
+@pytest.mark.parametrize("call_timeout_s", [800, 30])
+def test_a_restart_only_pauses_a_message_that_has_moved_for_longer_than_the_timeout(
+    monkeypatch, call_timeout_s
+):
+    """That is the arrival timeout. At the default `timeout_s`, the message has no time for it."""
+
+    def work(group):
+        group.timeout_s, began_s = call_timeout_s, stage.kernel.now()
+        if call_timeout_s > 30:
+            return move(group)
+        return "timeout_s" in str(error_of(move, group)) and stage.kernel.now() < began_s + 30
+
     monkeypatch.setattr(agreement.Generation, "retire", lambda it, why: it._end(why, (), True))
     with staged(2) as stage:
-        slow_steps(monkeypatch, stage, 40, is_long=True)
-        programs = stage.launch(move, range(2), timeout_s=30)
+        slow_steps(monkeypatch, stage, 40)
+        programs = stage.launch(work, range(2), timeout_s=30)
         stage.kernel.run(32)
         stage.cluster.restart_agent("h1", away_s=2)
         assert stage.results(programs) == [True] * 2

@@ -75,10 +75,6 @@ class Peer:
         self._offset_s = -inf  # of this clock from its, at the least
         self._delays_s = deque([0.0], timing.DELAYS)  # from a message of this host's to its echo
         self._delayed = -inf, -inf  # when the last of those left at the earliest, and came
-        self._prompt_s, self._late_echoes = (
-            self.heard_s,
-            0,
-        )  # the last that was not, and those since
         self.ranks: dict[Rank, float] = {}  # these two are its latest Doubts, on this clock
         self.troubles: dict[int, Trouble] = {}
         self.search = WaySearch(self._site, agent[0])
@@ -120,14 +116,12 @@ class Peer:
         is_heard = self._now() < self.arrived_s + timing.WARN_S
         return max(min(median_low(self._delays_s), self._delays_s[-1]), 0.0) * is_heard
 
-    @property
-    def jammed_s(self) -> float:
-        """Since when the way has had a queue that only a link far below its rate can explain."""
-        if self._late_echoes < 2:
-            return inf
-        trip = self.search.trip
-        usual_s = trip.round_trip_s + timing.DEEPEST_QUEUES_BYTES / trip.rate_bytes_per_s
-        return self._prompt_s if usual_s < timing.JAMMED_S else inf
+    def left_s(self, sent_s: float | None = None) -> float:
+        """The earliest, on this host's clock, that it was so late on its own.
+
+        Without a time, that is when its latest heartbeat left.
+        """
+        return min((self._echo_s if sent_s is None else sent_s) + self._offset_s, self._now())
 
     def patience_s(self, silence_s: float, since_s: float) -> float:
         """How long a silence from then on may last, in a group with that limit.
@@ -276,16 +270,9 @@ class Peer:
 
     def _note_delay(self, left_s: float, arrived_s: float) -> None:
         """A pause shows no queue: its echoes are either the same again, or come all at once."""
-        longest_s = timing.JAMMED_S + timing.HEARTBEAT_S * bool(self._rooted)  # its root is first
-        if is_prompt := arrived_s - left_s < longest_s:
-            # A queue takes a while to grow so long.
-            is_growing = arrived_s - left_s > timing.WARN_S
-            self._prompt_s = max(self._prompt_s, left_s - timing.JAMMED_S * is_growing)
-            self._late_echoes = 0
         if left_s > self._delayed[0] and arrived_s > self._delayed[1] + timing.PING_WAIT_S:
             self._delayed = left_s, arrived_s
             self._delays_s.append(arrived_s - left_s)
-            self._late_echoes += not is_prompt
 
     def _note(self, doubts: Doubts, arrived_s: float, fresh_s: float, left_s: float) -> None:
         if fresh_s < arrived_s:

@@ -24,8 +24,6 @@ LEAST_WAKING_S = 0.1  # that time is halved at each stall in a row, down to this
 STEADY_S = 5.0  # without a stall, which ends such a row
 MOST_SLACK_S = 2.75  # that is allowed for a trouble's having begun before its date
 DELAYS = 3  # of the latest heartbeats, whose median shows a way's queue and not a pause
-JAMMED_S = 5.0  # a round trip from which a verdict could come too late
-DEEPEST_QUEUES_BYTES = 2 << 20  # on a way, there and back
 LONGEST_RETRY_S = 2.0  # between a waiting member's questions, where answers take as long
 # Questions that are repeated must not fill a slow way, or they would delay their own answers.
 QUESTION_BYTES, QUESTIONS_SHARE = 300, 0.1  # of one, and of the way's rate for a whole group's
