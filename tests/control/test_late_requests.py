@@ -168,9 +168,9 @@ def test_a_rollback_that_is_repeated_goes_no_further(service):
 
 
 @pytest.mark.parametrize("changes", ["apply", "apply apply", "apply submit", "drain submit"])
-def test_a_rollback_returns_to_what_the_job_had_before_the_last_change(service, changes):
-    service.submit("train", size=SIZE, hosts=service.hosts[:2])
-    service.submit("train", size=SIZE)
+def test_a_rollback_undoes_the_last_submit_whatever_was_replanned(service, changes):
+    submits = [service.submit("train", size=SIZE, hosts=service.hosts[:2])]
+    submits.append(service.submit("train", size=SIZE))
     faster, versions = msgspec.json.decode(service.topology.to_json()), []
     for change in changes.split():
         versions.append(service.settle()["train"].version)
@@ -181,7 +181,10 @@ def test_a_rollback_returns_to_what_the_job_had_before_the_last_change(service, 
         elif change == "drain":
             service.call("POST", "/v1/drains", Drain(service.topology.switches[-1].name))
         else:
-            service.submit("train", size=2 * SIZE)
+            submits.append(service.submit("train", size=2 * SIZE))
         assert service.settle()["train"].version not in versions
+    is_drained = "drain" in changes
     for _ in range(2):
-        assert service.command("schedule", "rollback", "train")["version"] == versions[-1]
+        job = service.command("schedule", "rollback", "train")
+        assert job["version"] == (versions[-1] if is_drained else submits[-2].version)
+        assert (job["returned_to"], bool(job["replanned"])) == (submits[-2].revision, is_drained)
