@@ -25,3 +25,5 @@ The records in `test_nor_is_one_whose_other_groups_have_left_no_plan` are exactl
 **Shown on real records.** A controller of 0.5.0 was given an all-to-all on four hosts, and then another workload. In two more runs that all-to-all was the first of two groups, and the second group's version was collected.
 All three stores had the same version, demand, basis and method for it, no share of a joint flow and no rooms, and the same history and previous version for the job. Only dates and requests' receipts differed, and those name no group.
 So nothing is left from which an upgrade could learn that there were groups.
+
+**Closed.** With [revisions](../revisions.md) every earlier submit under 0.5 is refused with the cause, and `--alone` returns a plain job to one: `test_a_version_of_0_5_is_refused_until_the_operator_says_that_it_was_alone`.

@@ -10,3 +10,5 @@ If the job is planned between those two, `schedule rollback JOB` undoes the subm
 **Not fixed.** Release 0.5.0 has it too. To tell the two cases apart takes a further solve, for the new topology without the drain, and a stored record of the order of the changes. `schedule rollback VERSION` still reaches the earlier submit.
 
 **Test.** One case of `test_a_rollback_undoes_the_submit_after_a_drain_and_a_topology_that_changed_nothing` is expected to fail.
+
+**Closed.** Replans make no [revision](../revisions.md), so nothing is put down to anything. Both cases of the test pass.

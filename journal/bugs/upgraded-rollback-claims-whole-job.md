@@ -13,3 +13,5 @@ in words and in `may_lack_groups`. It exits with 0, since for a plain job it is 
 Every row of the two stores was compared. Only dates and random tokens differed, and the dates were in the same order. So no upgrade can return the groups in one and the plain job in the other.
 
 **Test.** `test_a_version_whose_groups_were_not_listed_is_neither_refused_nor_called_whole` and the next.
+
+**Closed.** With [revisions](../revisions.md) such a rollback is refused with the cause: `test_only_the_release_says_whether_an_earlier_version_was_a_whole_job`.

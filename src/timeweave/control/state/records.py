@@ -206,7 +206,6 @@ class Plan(msgspec.Struct, frozen=True, dict=True):
     verified_on: str = ""  # with no basis: the topology's file, unless an earlier release wrote it
     # The file whose names its `avoid_links` have kept, if the next topology left them in doubt.
     named_on: str = ""
-    given_at: float = 0.0  # only release 0.5 used it
 
     @property
     def topology(self) -> str:
@@ -278,8 +277,6 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     drained_hosts: tuple[str, ...] = ()
     drained_links: tuple[NamedLink, ...] = ()  # earlier releases' cables, and switches' links
     factors: LinkFactors = ()  # an earlier release's; now a table
-    revoked: tuple[tuple[str, int], ...] = ()  # as credentials.Revocations
-    revoked_under: str = ""  # a hash of the secret of that time
     drained_switches: tuple[str, ...] = ()
     drained_pairs: tuple[tuple[str, str], ...] = ()  # every cable between two nodes, in order
     drained_cables: tuple[NamedLink, ...] = ()  # single ones, with their nodes in order
