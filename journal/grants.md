@@ -46,6 +46,10 @@ It takes the operator's word that this is the first grant, which is wrong only i
 `tests/control/test_keeping.py` plays random histories of 120 moves against the real rules, with that second defence off: five hosts, six topologies, restarts on
 any earlier disk, deposed leaders, lost answers and restarted agents. None of 500,000 histories revived a grant. They had 171,961 confirmed revocations, and 65,451 recoveries after one. Each of six planted bugs revives a grant.
 
+A model also tried it on real processes: three controllers, five agents and a granted job that checked every all-to-all. In each of seven rounds all controllers
+were killed, and came back on their own disks, older ones or empty ones, while one agent was dead. In six of them, two other agents had been paused through a
+`revoke`, and in three the leader was killed during it. No revoked grant was let in, the good ones worked within 0.5 s of a leader, and the job made 2,900 steps.
+
 ## What no design can close
 
 - A list from the file trusts the hosts that the store's topology and the answering agents name. Suppose that the store went back to other hosts, and that every

@@ -41,7 +41,8 @@ def admits(granted, timeout_s=30):
         try:
             return controllers.call("GET", "/v1/jobs", timeout_s=timeout_s) is not None
         except Refused as refusal:
-            assert "revoked" in str(refusal)
+            if "revoked" not in str(refusal):
+                raise
             return False
 
 

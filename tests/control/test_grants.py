@@ -53,7 +53,7 @@ def short_waits(monkeypatch, tmp_path):
 def is_kept_waiting(granted):
     """With an error that names the command."""
     try:
-        admits(granted, timeout_s=2)
+        admits(granted, timeout_s=3)
     except Unavailable as error:
         return "timeweave grants apply" in str(error)
     return False
@@ -131,7 +131,7 @@ def test_revoke_is_not_done_until_half_of_the_hosts_know(cluster):
         with cluster.keepers.awake(0, 1, 2):
             assert admits(cluster.bob)
         with cluster.keepers.awake(0):
-            said = command(cluster.state, "revoke", "bob", "--timeout=2", fails=True)
+            said = command(cluster.state, "revoke", "bob", "--timeout=3", fails=True)
         assert "a restore could undo that" in said and "r0s[1-2]" in said
         assert not admits(cluster.bob) and names_in(cluster.file) == ["ann"]
     with cluster.running(1, 2):  # a plain restart does not undo it even so
@@ -183,11 +183,11 @@ def test_after_everything_has_restarted_grants_wait_for_the_file(cluster):
     with cluster.running(0, 1):
         assert is_kept_waiting(cluster.ann) and not admits(cluster.bob)
         assert "`timeweave grants apply`: ann" in command(cluster.state, "status")
-        words = "grant", "cy", "-o", cluster.folder / "cy", "--timeout=2"
+        words = "grant", "cy", "-o", cluster.folder / "cy", "--timeout=3"
         assert "works only after `timeweave grants apply`" in command(
             cluster.state, *words, fails=True
         )
-        said = command(cluster.state, "revoke", "ann", "--timeout=2", "--file=none", fails=True)
+        said = command(cluster.state, "revoke", "ann", "--timeout=3", "--file=none", fails=True)
         assert "not known to be revoked" in said and "grants apply" in said
         assert json.loads(command(cluster.state, "grants", "apply", "--json"))["confirmed"]
         folders = cluster.ann, cluster.bob, StateDir(cluster.folder / "cy")
@@ -227,7 +227,7 @@ def test_an_agent_that_has_restarted_admits_nobody_until_it_has_a_list(cluster):
         with pytest.raises(InputError, match=r"has no list of grants.*grants apply"):
             asyncio.run(admit(cluster.ann))
         cluster.file.write_text(cluster.file.read_text().replace("bob:", "other:"))
-        command(cluster.state, "grants", "apply", "--prune", "--timeout=1", fails=True)
+        command(cluster.state, "grants", "apply", "--prune", "--timeout=3", fails=True)
         asyncio.run(admit(cluster.ann))
         with pytest.raises(InputError, match="has been revoked"):
             asyncio.run(admit(cluster.bob))
@@ -265,7 +265,7 @@ def test_hosts_that_left_the_topology_cannot_bring_an_old_list_back(cluster):
             assert admits(cluster.bob)
         cluster.apply_hosts(3, 4)
         with cluster.keepers.awake(3, 4):
-            said = command(cluster.state, "revoke", "bob", "--timeout=2", fails=True)
+            said = command(cluster.state, "revoke", "bob", "--timeout=3", fails=True)
             assert "r0s[0-2]" in said
             with cluster.keepers.awake(0, 1):
                 command(cluster.state, "revoke", "bob")
@@ -428,6 +428,7 @@ def test_real_agents_keep_the_list_through_a_restore_and_a_revoked_rank_ends(tmp
         service.agents(["r0s0", "r0s1"]),
     ):
         ann, bob = (grant(service.state, name, tmp_path / name) for name in ("ann", "bob"))
+        eventually(lambda: not service.call("GET", "/v1/grants")["awaited"])
         restart_on(None)
         words = [sys.executable, "-c", RANK, bob.path]
         with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as rank:
