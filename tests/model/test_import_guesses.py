@@ -3,6 +3,7 @@
 import json
 
 import pytest
+import yaml
 
 from tests.model.test_import import run  # noqa: F401
 from tests.model.test_import_ethernet import RATES, read  # noqa: F401
@@ -142,6 +143,30 @@ def test_a_zone_is_not_taken_for_a_switch_if_unknown_labels_divide_it(read):
     assert links is None and "example.com/tor (4 values), example.com/pod (2 values)" in error
     links, _ = read(text, *RATES, "--labels", "example.com/pod,example.com/tor")
     assert switches_of_hosts(links) == LEAVES
+
+
+@pytest.mark.parametrize(("dump", "mebibytes"), [(json.dumps, 65), (yaml.safe_dump, 1.1)])
+def test_a_list_of_nodes_may_be_larger_than_other_files(read, dump, mebibytes):
+    document = json.loads(cloud("topology.nebius.com/tier-2", "topology.nebius.com/tier-1"))
+    for node in document["items"]:
+        node["status"] = {"images": ["x" * 1024] * int(mebibytes * 64)}
+    assert switches_of_hosts(read(dump(document | {"kind": "List"}), *RATES)[0]) == LEAVES
+
+
+@pytest.mark.parametrize(
+    ("rest", "problem"),
+    [
+        ("items: &a [*a]", "line 2: an alias"),
+        ("items: " + "[" * 200, "nests more than"),
+        ("items: []\nitems: []", "'items' appears twice"),
+        ("items: []\n---\nitems: []", "2 YAML documents"),
+        ("items: [", "not valid YAML at line"),
+    ],
+    ids=lambda text: text[:20],
+)
+def test_yaml_that_kubectl_would_not_write_is_refused(read, rest, problem):
+    links, error = read(f"kind: List\n{rest}", *RATES)
+    assert links is None and problem in error
 
 
 def test_a_zone_that_nothing_divides_is_one_switch(read):

@@ -13,6 +13,7 @@ MAX_SENDS = 100_000_000  # also chunks, and links of all routes
 MAX_GATHER_SENDS = 2**25  # of an all-gather or a reduce-scatter
 MAX_TIME_PS = 2**62
 MAX_TEXT_BYTES = 64 << 20  # a topology, workload or imported file
+MAX_NODE_LIST_BYTES = 256 << 20  # Kubernetes describes a node with accelerators in some 45 KiB
 MAX_MATRIX_TEXT_BYTES = 512 << 20
 MAX_SCHEDULE_BYTES = 2 << 30
 MAX_CALLS = 4_096  # groups of one workload

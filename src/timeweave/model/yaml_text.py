@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import yaml
@@ -11,6 +13,7 @@ from timeweave.model.documents import first_repeat, require
 
 MAX_YAML_BYTES = 1 << 20
 MAX_YAML_VALUES = 2_000_000  # once aliases are followed
+MAX_DUMP_DEPTH = 100
 
 
 class _Loader(yaml.SafeLoader):
@@ -38,8 +41,40 @@ for _tag in ("int", "float", "timestamp"):
 
 def parse_yaml(data: bytes) -> Any:
     require(len(data) <= MAX_YAML_BYTES, "the file is larger than the limit of 1 MiB; use JSON")
-    try:
+    with _errors_explained():
         return yaml.load(data, _Loader)
+
+
+def parse_yaml_dump(text: str) -> Any:
+    """For a program's output, which may be large. It has no aliases, and its values are text."""
+
+    def value(event: yaml.Event, depth: int) -> Any:
+        line = f"line {event.start_mark.line + 1}" if event.start_mark else "a line"
+        if isinstance(event, yaml.ScalarEvent):
+            return None if event.value == "null" and event.implicit[0] else event.value
+        require(isinstance(event, yaml.CollectionStartEvent), f"{line}: an alias is not expected")
+        require(depth < MAX_DUMP_DEPTH, f"{line}: it nests more than {MAX_DUMP_DEPTH} deep")
+        items = []
+        while not isinstance(inner := next(events), yaml.CollectionEndEvent):
+            items.append(value(inner, depth + 1))
+        if isinstance(event, yaml.SequenceStartEvent):
+            return items
+        keys = [str(key) for key in items[::2]]
+        if len(mapping := dict(zip(keys, items[1::2], strict=True))) < len(keys):
+            raise InputError(f"{line}: the key {first_repeat(keys)!r} appears twice")
+        return mapping
+
+    with _errors_explained():
+        events = yaml.parse(text, yaml.CBaseLoader)
+        documents = [value(it, 0) for it in events if isinstance(it, yaml.NodeEvent)]
+    require(len(documents) == 1, f"it holds {len(documents)} YAML documents, and not one")
+    return documents[0]
+
+
+@contextmanager
+def _errors_explained() -> Iterator[None]:
+    try:
+        yield
     except yaml.MarkedYAMLError as error:
         mark = error.problem_mark
         place = f" at line {mark.line + 1}, column {mark.column + 1}" if mark else ""

@@ -14,7 +14,8 @@ from timeweave.errors import InputError
 from timeweave.model.documents import PathLike, first_repeat, naming, parse_json, read_text, require
 from timeweave.model.importers import clouds, dot, ibnetdiscover, lldp, slurm, slurm_yaml, sonic
 from timeweave.model.importers.survey import Survey
-from timeweave.model.yaml_text import parse_yaml
+from timeweave.model.limits import MAX_NODE_LIST_BYTES, MAX_TEXT_BYTES
+from timeweave.model.yaml_text import parse_yaml_dump
 
 STANDARD_INPUT = "/dev/stdin"
 _KUBERNETES_YAML = re.compile(r"^kind:\s*(Node)?(List)?\s*$", re.M)
@@ -64,12 +65,16 @@ def read_survey(paths: Sequence[PathLike], choices: Choices) -> Survey:
 
 
 def _read(path: PathLike, choices: Choices) -> Survey:
-    text = _text(path)
+    text = _text(path, MAX_NODE_LIST_BYTES)
+    is_document = _is_json(text) or _KUBERNETES_YAML.search(text)
+    require(
+        is_document or len(text) <= MAX_TEXT_BYTES, "the file is larger than the limit of 64 MiB"
+    )
     if slurm_yaml.SIGNATURE.search(text):
         choices.require_only("--topology")
         return slurm_yaml.read_slurm_yaml(text, choices.topology)
-    if _is_json(text) or _KUBERNETES_YAML.search(text):
-        document = parse_json(text) if _is_json(text) else parse_yaml(text.encode())
+    if is_document:
+        document = parse_json(text) if _is_json(text) else parse_yaml_dump(text)
         if lldp.is_lldp(document):
             document = {_machine(path): document}
         return _read_document(document, choices)
@@ -99,8 +104,8 @@ def _read_document(document: Any, choices: Choices) -> Survey:
     return clouds.read_kubernetes(document, choices.labels)
 
 
-def _text(path: PathLike) -> str:
-    return "\n".join(click.unstyle(read_text(path)).splitlines())
+def _text(path: PathLike, limit_bytes: int = MAX_TEXT_BYTES) -> str:
+    return "\n".join(click.unstyle(read_text(path, limit_bytes)).splitlines())
 
 
 def _is_json(text: str) -> bool:
