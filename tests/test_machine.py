@@ -135,3 +135,30 @@ def test_a_long_wait_is_reported_and_a_short_one_is_not(monkeypatch):
     ours, theirs = socket.socketpair()
     with ours, theirs, logs.reminding(lambda _: theirs.send(b"!")):
         assert ours.recv(1) == b"!"
+
+
+GIB = str(1 << 30)
+VERSION_1 = {"limit_in_bytes": GIB, "usage_in_bytes": "1", "swappiness": "60"}
+VERSION_2 = {"max": GIB, "current": "1", "swap.max": "max"}
+
+
+@pytest.mark.parametrize(
+    ("own", "folders", "may_swap"),
+    [
+        ("4:memory:/a", {"memory/a": VERSION_1 | {"memsw.limit_in_bytes": GIB}}, False),
+        ("4:memory:/a", {"memory/a": VERSION_1 | {"memsw.limit_in_bytes": GIB + "0"}}, True),
+        ("4:memory:/a", {"memory/a": VERSION_1 | {"swappiness": "0"}}, False),
+        ("0::/a/b", {"a": {"swap.max": "0"}, "a/b": VERSION_2}, False),
+        ("0::/a/b", {"a": VERSION_2, "a/b": {"swap.max": "0"}}, False),
+        ("0::/a/b", {"a": {"swap.max": "max"}, "a/b": VERSION_2}, True),
+    ],
+)
+def test_a_group_may_swap_only_if_every_limit_leaves_room(tmp_path, own, folders, may_swap):
+    files = {"proc/meminfo": "SwapTotal: 8388608 kB", "proc/self/cgroup": own}
+    for folder, values in folders.items():
+        for name, text in (values | {"stat": "cache 0"}).items():
+            files[f"sys/fs/cgroup/{folder}/memory.{name}"] = text
+    for name, text in files.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text + "\n")
+    assert [group.may_swap for group in machine.memory_groups(tmp_path)] == [may_swap]

@@ -12,10 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 QUICKLY_FREED_BYTES = 16 << 20  # the kernel takes about a millisecond over so much
-_MEMORY_FILES = {
-    "": ("max", "current", "swap.max"),
-    "memory": ("limit_in_bytes", "usage_in_bytes", "swappiness"),
-}
+_MEMORY_FILES = {"": ("max", "current"), "memory": ("limit_in_bytes", "usage_in_bytes")}
 _MFD_CLOEXEC = 1
 _SYS_PIDFD_OPEN = 434  # the same on every architecture; glibc wraps it only from 2.36
 
@@ -54,12 +51,16 @@ def memory_groups(root: Path = Path("/")) -> list[MemoryGroup]:
     groups = []
     has_swap = bool(re.search(r"SwapTotal:\s*[1-9]", read(root / "proc/meminfo")))
     for kind, path in re.findall(r"^\d+:(|memory):/(.*)", read(root / "proc/self/cgroup"), re.M):
-        for group in (Path(path), *Path(path).parents):
-            folder = root / "sys/fs/cgroup" / kind / group
-            limit, usage, swap = (folder / f"memory.{name}" for name in _MEMORY_FILES[kind])
+        folders = [root / "sys/fs/cgroup" / kind / it for it in (path, *Path(path).parents)]
+        # In version 2, a group's limit on swap holds for all below it.
+        is_allowed = has_swap and all(read(it / "memory.swap.max") != "0" for it in folders)
+        for folder in folders:
+            limit, usage = (folder / f"memory.{name}" for name in _MEMORY_FILES[kind])
             files = limit, usage, folder / "memory.stat"
             if all(map(read, files)):  # a sandbox may offer only some
-                may_swap = has_swap and read(swap) != "0"
+                # Version 1 has one limit for memory and swap together.
+                has_room = read(folder / "memory.memsw.limit_in_bytes") != read(limit)
+                may_swap = is_allowed and has_room and read(folder / "memory.swappiness") != "0"
                 groups.append(MemoryGroup(*files, may_swap))
     return groups
 
