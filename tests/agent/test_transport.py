@@ -51,3 +51,15 @@ def test_a_stranger_is_cut_off_unheard_and_a_slow_peer_is_not(said, tmp_path, mo
         socket.socket(type=socket.SOCK_DGRAM) as doorbell,
     ):
         asyncio.run(run())
+
+
+def test_a_socket_is_tuned_where_reno_is_not_allowed():
+    class Restricted(socket.socket):
+        def setsockopt(self, level, name, value):
+            if (level, name) == (socket.IPPROTO_TCP, socket.TCP_CONGESTION):
+                raise PermissionError
+            super().setsockopt(level, name, value)
+
+    with Restricted() as sock:
+        sockets.tune(sock)
+        assert sock.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)

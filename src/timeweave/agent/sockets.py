@@ -39,13 +39,18 @@ def read_greeting(said: bytes, key: bytes) -> bytes | None:
     return name if compare_digest(said, greeting(name, key)) else None
 
 
+def prefer_reno(sock: socket.socket) -> None:
+    """The machine's own control stays if `tcp_allowed_congestion_control` leaves Reno out."""
+    with suppress(PermissionError):
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+
+
 def tune(sock: socket.socket) -> None:
     sock.setblocking(False)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, STUCK_MS)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, IDLE_PROBE_S)
-    # The agent sets the pace itself. Every user may choose Reno, and BBR would pace it again.
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    prefer_reno(sock)  # the agent sets the pace itself, and BBR would pace it again
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     sock.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)

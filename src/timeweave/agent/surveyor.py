@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from timeweave.agent.probe import NAMELESS, bound_socket, probe
-from timeweave.agent.sockets import GREETING_BYTES
+from timeweave.agent.sockets import GREETING_BYTES, prefer_reno
 from timeweave.agent.threads import crew, start_thread
 from timeweave.errors import TimeweaveError
 from timeweave.remote import survey
@@ -193,7 +193,7 @@ def _flood(flows: list[Flow], ramp_s: float, count_s: float) -> survey.Deliverie
         threads = []
         for sock, flow in zip(socks, flows, strict=True):
             # Reno fills the bottleneck's queue, where others would back off before it is full.
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+            prefer_reno(sock)
             sock.setblocking(True)
             (thread := threading.Thread(target=_pour, args=(sock, flow), daemon=True)).start()
             stack.callback(_stop, sock, thread)
