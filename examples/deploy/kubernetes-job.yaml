@@ -13,6 +13,7 @@ spec:
     spec:
       restartPolicy: Never
       nodeSelector: {timeweave: host}
+      tolerations: [{key: nvidia.com/gpu, operator: Exists}]
       automountServiceAccountToken: false
       enableServiceLinks: false
       affinity:

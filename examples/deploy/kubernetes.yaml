@@ -99,6 +99,8 @@ spec:
             - name: NODE_IP
               valueFrom:
                 fieldRef: {fieldPath: status.hostIP}
+          resources: # with none, it would get the least processor time and be the first to be killed
+            requests: {cpu: "2", memory: 1Gi} # raise these for ports of over 10 Gb/s
           securityContext: # it stays root only because the kubelet gives its two folders to root
             allowPrivilegeEscalation: false
             capabilities: {drop: [ALL]}

@@ -3,6 +3,8 @@ import http.client
 import json
 import logging
 import stat
+import subprocess
+import sys
 from dataclasses import replace
 
 import numpy as np
@@ -83,6 +85,13 @@ def test_uploads_are_verified_against_the_clusters_own_topology(service, tmp_pat
     path.write_bytes(path.read_bytes()[:-9])
     service.command("schedule", "publish", path, fails=True)
     assert service.status().versions == 0
+
+
+def test_a_topology_may_come_from_standard_input(service):
+    command = [sys.executable, "-m", "timeweave", "topology", "apply", "-"]
+    text = leaf_spine(5, 4, 2).to_json()
+    said = subprocess.check_output([*command, "--dir", service.state.path], input=text)
+    assert b"20 hosts" in said
 
 
 def test_a_new_topology_moves_jobs_and_keeps_drains(service, tmp_path):

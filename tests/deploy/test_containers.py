@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 
 import pytest
+import yaml
 
 from timeweave.control.storage.replicated.etcd_process import find_etcd
 from timeweave.errors import InputError
@@ -22,6 +23,16 @@ APART = ["unshare", "--map-root-user", "--mount", "--pid", "--fork", "--kill-chi
 def test_the_manifests_name_this_releases_image():
     text = "".join(path.read_text() for path in DEPLOY.glob("kubernetes*.yaml"))
     assert set(re.findall(r"image: (\S+)", text)) == {f"timeweave:{RELEASE}"}
+
+
+def test_agents_request_resources_and_the_job_runs_wherever_they_do():
+    def pod(file, kind):
+        documents = yaml.safe_load_all((ROOT / "examples/deploy" / file).read_text())
+        return next(it for it in documents if it["kind"] == kind)["spec"]["template"]["spec"]
+
+    agent, rank = pod("kubernetes.yaml", "DaemonSet"), pod("kubernetes-job.yaml", "Job")
+    assert agent["containers"][0]["resources"]["requests"].keys() == {"cpu", "memory"}
+    assert rank["tolerations"] == agent["tolerations"]
 
 
 def test_the_container_files_commands_install_a_working_command(tmp_path):

@@ -30,11 +30,14 @@ def topology() -> None:
 @click.option("--address-base", default="", help="Where its routes' addresses start.")
 @on_service()
 def apply(service: Service, file: Path, check: bool, address_base: str) -> None:
-    """Replace the cluster's hosts, links and rates. Running jobs move at a step boundary."""
+    """Replace the cluster's hosts, links and rates. Running jobs move at a step boundary.
+
+    With - for TOPOLOGY, it reads JSON from standard input.
+    """
     from timeweave.model.topology_file import load_topology
     from timeweave.testbed.api import apply_topology
 
-    new = load_topology(file)
+    new = load_topology("/dev/stdin" if str(file) == "-" else file)
 
     def put(base: str, flag: str = "") -> admin.Applied:
         path = f"/v1/topology?address_base={quote(base, safe='')}{flag}"
