@@ -31,7 +31,7 @@ from timeweave.model.topology import Topology
 from timeweave.model.topology_file import load_topology
 from timeweave.model.workload import Workload
 from timeweave.model.workload_file import load_calls
-from timeweave.plan.joint.cuts import divisions, tightest_cut
+from timeweave.plan.forest.cuts import divisions, tightest_cut
 from timeweave.protocol.agree.limits import SHORT_BYTES
 from timeweave.protocol.calls import plan_size
 from timeweave.protocol.slices import Slice, Summary

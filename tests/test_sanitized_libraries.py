@@ -22,6 +22,7 @@ TESTS = {
     "client/experts": "client/test_experts.py::test_so_many_tokens_that_each_host_learns_only_of_its_own",  # noqa: E501
     "client/torch/local": "torch_backend/test_one_host.py::test_races_mistakes_and_memory",
     "model": "model/test_graph.py",
+    "plan/forest": "plan/test_whole_jobs.py::test_every_kind_of_move_keeps_a_plan_valid",
     "protocol/exchange": "pump/test_compiled.py",
     "protocol/exchange/experts": "protocol/test_experts.py",
     "pump": "pump/test_arithmetic.py",

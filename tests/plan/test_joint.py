@@ -21,7 +21,7 @@ from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan import api
 from timeweave.plan.build import route_ends
-from timeweave.plan.joint import plan_jointly
+from timeweave.plan.forest.whole import plan_alone, plan_whole
 from timeweave.plan.mix.planner import plan_mix
 from timeweave.plan.mix.shares import plan_on_shares
 from timeweave.plan.mix.spacing import spaced
@@ -40,9 +40,9 @@ def call(topology, collective, hosts, shard_bytes=8 << 20, **more):
 
 
 def jointly(*workloads, **options):
-    schedules, fill = plan_jointly(workloads, Options(**options))
+    schedules, price = plan_whole(workloads, Options(**options), is_free=False)
     mix = mix_of(*workloads).changed(**{"message_cost_s": 0} if options.get("streamed") else {})
-    plan = spaced(MixSchedule(mix, tuple(schedules), (fill > 0.99) * 1.0))
+    plan = spaced(MixSchedule(mix, tuple(schedules), price))
     return plan, verify_mix(plan)
 
 
@@ -72,7 +72,7 @@ def test_any_workloads_get_valid_schedules_unless_they_need_a_relay(kind, option
         try:
             plan = jointly(whole, *calls, **options)[0]
         except InputError as refusal:
-            assert "without a relay" in str(refusal)
+            assert "only a relay can join" in str(refusal)
         else:
             assert verify_mix(decode_mix(encode_mix(plan))) == verify_mix(plan)
 
@@ -225,7 +225,7 @@ def test_a_host_that_is_a_little_slow_hands_some_of_its_copies_to_several_others
     )
     topology = Topology(hosts, links, (Switch("switch"),))
     workload = Workload(topology, collective, tuple(range(16)), (1,) * 16, 1 << 30)
-    (schedule,), _ = plan_jointly([workload], Options())
+    schedule = plan_alone(workload, Options())
     even_s = 15 * workload.size * 8 / (1560 * 1e9)
     assert even_s <= verify(schedule).finish_s < 1.13 * even_s  # direct trees take 1.63 times that
 

@@ -16,7 +16,7 @@ from timeweave.model.topology import Host, Link, Topology
 from timeweave.model.topology_file import save_topology
 from timeweave.model.workload import Workload
 from timeweave.model.workload_file import load_calls
-from timeweave.plan.joint.whole import plan_whole
+from timeweave.plan.forest.whole import plan_whole
 from timeweave.plan.mix.planner import plan_mix
 from timeweave.plan.mix.shares import plan_on_shares
 from timeweave.plan.mix.spacing import spaced

@@ -6,12 +6,12 @@ import pytest
 
 from benchmarks import fabrics
 from timeweave.model.workload_file import load_calls
-from timeweave.plan.joint.groups import GroupCall, plan_groups
+from timeweave.plan.forest.groups import GroupCall, plan_groups
 from timeweave.plan.mix.planner import plan_mix
 from timeweave.plan.options import Options
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the service does not refine a flow")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="agents get no outside relays")
 def test_the_services_flow_on_a_dragonfly_is_nearly_as_quick_as_plans(tmp_path):
     topology = fabrics.dragonfly(8, 4, 4)
     (tmp_path / "workload.json").write_text(json.dumps(fabrics.training(topology, 8)))

@@ -14,7 +14,7 @@ from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan import api
 from timeweave.plan.blind import blind_times_s
-from timeweave.plan.joint.groups import GroupCall, plan_groups
+from timeweave.plan.forest.groups import GroupCall, plan_groups
 from timeweave.report.explanation import explain
 from timeweave.report.page import render_page
 from timeweave.report.upgrades import healthy_rates

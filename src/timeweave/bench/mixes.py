@@ -98,7 +98,7 @@ class JointBounds(Bounds):
         self._mix = replace(mix, calls=tuple(map(as_sent, mix.calls)))
 
     def _solve(self, hosts: tuple[str, ...], rate: np.ndarray, step: int) -> float:
-        from timeweave.plan.joint.cuts import divisions, tightest_cut
+        from timeweave.plan.forest.cuts import divisions, tightest_cut
         from timeweave.plan.mix.prices import mix_bound_s
 
         like = on_rates(replace(self._mix.calls[0].workload, topology=self.workload.topology), rate)

@@ -24,6 +24,10 @@ if TYPE_CHECKING:
 OUT_OF_TIME = "the time limit was reached; more time may narrow the gap"
 
 
+def _note(text: str) -> None:
+    click.echo(f"Note: {text}", err=True)
+
+
 def _constrained(
     workload: Workload,
     avoid: tuple[tuple[str, str], ...],
@@ -133,7 +137,7 @@ def plan(
 
         given = load_calls(workload_dir)
         deadline = None if time_limit is None else began + time_limit
-        options = Options(chunks, epochs, deadline, progress, exact=exact)
+        options = Options(chunks, epochs, deadline, progress, _note, exact=exact)
         if isinstance(given, Mix):
             calls = (
                 replace(

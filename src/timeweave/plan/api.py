@@ -79,6 +79,7 @@ class Contest:
             self.options.progress("verifying", 1.0)
             verdict = verify(schedule)
         except InputError as refusal:  # another method may still manage
+            self.options.say(f"a method was refused: {refusal}")
             self.failure = self.failure or refusal
         except InvalidSchedule as damage:
             self.failure = self.failure or damage
@@ -188,7 +189,8 @@ def _if_wide(workload: Workload, options: Options, or_large: bool = False) -> Sc
     """
     if not options.streamed or options.chunks or options.epochs:
         return None
-    from timeweave.plan.joint import is_wide, plan_directly
+    from timeweave.plan.forest.cutting import is_wide
+    from timeweave.plan.forest.whole import plan_alone
 
     topology = workload.topology
     cables = np.maximum(topology.tail, topology.head) < len(topology.hosts)
@@ -196,8 +198,9 @@ def _if_wide(workload: Workload, options: Options, or_large: bool = False) -> Sc
     if not (is_wide(workload) or (or_large and is_large)) or workload.rate[cables].any():
         return None
     try:
-        return plan_directly(workload, options)
-    except InputError:
+        return plan_alone(workload, options)
+    except InputError as refusal:
+        options.say(f"joint paths were refused, so a slower method follows: {refusal}")
         return None
 
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import logging
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
@@ -11,6 +12,8 @@ from threading import Event
 from timeweave.errors import InputError
 from timeweave.model.limits import MAX_SENDS
 from timeweave.model.schedule import Schedule
+
+log = logging.getLogger(__name__)
 
 MAX_EPOCHS = 10_000_000
 
@@ -25,6 +28,7 @@ class Options:
     epochs: int | None = None
     deadline: float | None = None  # on `time.monotonic()`: when to be done, if any schedule can be
     progress: Callable[[str, float], None] = _ignore_progress  # a stage's name, and 0 to 1
+    say: Callable[[str], None] = log.info  # why a method was refused, and what is tried instead
     previous: Schedule | None = None  # one that is running: an all-to-all keeps most of its routes
     exact: bool = False  # also solve the whole integer program, which only a few hosts allow
     # It is for agents, which send all the repeats of a chunk as one stream. A schedule may then

@@ -30,15 +30,6 @@ def take_rows(
     return taken, values[np.repeat(starts - taken[:-1], lengths) + np.arange(taken[-1])]
 
 
-def distinct(keys: np.ndarray, count: int) -> tuple[np.ndarray, np.ndarray]:
-    """The different keys in order, and each key's place among them. All are below `count`."""
-    occurs, place = np.zeros(count, bool), np.empty(count, np.int64)
-    occurs[keys] = True
-    values = np.flatnonzero(occurs)
-    place[values] = np.arange(len(values))
-    return values, place[keys]
-
-
 def group_by(keys: np.ndarray, count: int) -> tuple[np.ndarray, np.ndarray]:
     """`(first, order)`, where `order[first[k] : first[k + 1]]` lists the positions of key k."""
     order = np.argsort(keys, kind="stable")

@@ -18,14 +18,13 @@ from timeweave.logs import reminding
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Collective, Workload
 from timeweave.plan import api, gather
-from timeweave.plan.joint import plan_directly, plan_jointly
-from timeweave.plan.joint.whole import plan_whole
 from timeweave.plan.options import Options
 from timeweave.plan.place.search import place
 from timeweave.plan.small.planner import SmallPlanner
 from timeweave.plan.small.sends import assemble
 from timeweave.plan.small.shapes import cut_chunks
 from timeweave.verify import verify
+from timeweave.verify.joint_bound import joint_bound
 
 log = logging.getLogger(__name__)
 
@@ -68,24 +67,10 @@ def _warm_gather() -> None:
     _plan_samples("all-gather", "reduce-scatter")
 
 
-def _warm_joint() -> None:
-    """Its hosts' streams cannot be shared evenly among the routes, so grains must move."""
-    workload = next(_samples("all-to-all"))
-    links = (*workload.topology.links, Link("s0", "s1", 7, 1))
-    workload = replace(workload, topology=replace(workload.topology, links=links))
-    plan_directly(workload, Options(chunks=1, previous=plan_directly(workload, Options())))
-    star = tuple(
-        Link(f"h{i}", "s0", 100 if i else 70, back_gbps=100) for i in range(4)
-    )  # h0 needs relief
-    uneven = replace(workload.topology, links=star)
-    plan_jointly([replace(workload, topology=uneven, collective="all-gather")], Options())
-
-
-def _warm_refining() -> None:
+def _warm_groups() -> None:
+    """The search is in C, but its certificates are checked by kernels."""
     *_, ring = _samples("reduce-scatter")
-    plan_whole([replace(ring, hosts=(0, 2), ranks=(1, 1)), ring], Options())
-    uneven = replace(ring.topology, links=(*ring.topology.links, Link("h0", "h2", 1, 1)))
-    plan_whole([replace(ring, topology=uneven, hosts=(0, 1, 2), ranks=(2, 1, 1))], Options())
+    joint_bound([ring], np.ones(len(ring.rate)))
 
 
 def _warm_small() -> None:
@@ -110,7 +95,7 @@ def _warm_placement() -> None:
 PARTS: tuple[Callable[[], None], ...] = (
     _warm_all_to_all,
     _warm_gather,
-    _warm_joint,
+    _warm_groups,
     _warm_small,
     _warm_verifier,
 )
@@ -128,7 +113,7 @@ def warm_here() -> None:
 
 
 def main() -> None:
-    parts = (*PARTS, _warm_placement, _warm_refining)  # a controller needs neither of these two
+    parts = (*PARTS, _warm_placement)  # a controller does not need the last
     with ProcessPoolExecutor(len(parts), multiprocessing.get_context("spawn")) as pool:
         futures = [pool.submit(part) for part in parts]
 

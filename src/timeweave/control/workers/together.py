@@ -16,7 +16,7 @@ from timeweave.model.schedule import Schedule
 from timeweave.model.schedule_file import decode_schedule, encode_schedule
 from timeweave.model.share import Amounts, Share, share_of
 from timeweave.model.workload import Workload
-from timeweave.plan.joint.groups import GroupCall, plan_groups
+from timeweave.plan.forest.groups import GroupCall, plan_groups
 from timeweave.plan.options import Options
 
 FALLBACK_RATIO = 1.1  # a flow that was cut short further than this from its bound is labelled

@@ -37,7 +37,7 @@ from timeweave.model.topology import Topology
 from timeweave.model.topology_file import decode_topology
 from timeweave.model.workload import WIDE_HOSTS, Workload
 from timeweave.plan import api
-from timeweave.plan.joint import is_wide
+from timeweave.plan.forest.cutting import is_wide
 from timeweave.plan.options import Options
 from timeweave.protocol.cutter import DEAD_BYTES_PER_S, SliceCutter, as_agents_run_it
 from timeweave.verify import Verdict, verify

@@ -15,7 +15,7 @@ from timeweave.model.schedule import Schedule
 from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
 from timeweave.plan.build import finish_s, parents_of, route_latency_ps
-from timeweave.plan.joint import plan_jointly
+from timeweave.plan.forest.whole import plan_alone
 from timeweave.plan.options import Options
 from timeweave.verify.bound import transfer_bound
 
@@ -37,13 +37,12 @@ def has_many_links(workload: Workload) -> bool:
 def on_joint_paths(
     workload: Workload, options: Options, certificate: np.ndarray
 ) -> Schedule | None:
-    """None if the workload is too wide, or needs a relay."""
+    """None if a pair of its hosts needs a relay."""
     try:
-        (schedule,), _ = plan_jointly([workload], options)
-    except InputError:
+        return replace(plan_alone(workload, options), certificate=certificate)
+    except InputError as refusal:
+        options.say(f"joint paths were refused, so a slower method follows: {refusal}")
         return None
-    workload = workload.costed_like(schedule.workload)
-    return replace(schedule, workload=workload, certificate=certificate)
 
 
 def needs_no_rival(schedule: Schedule, options: Options) -> bool:

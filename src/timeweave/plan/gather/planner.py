@@ -18,6 +18,7 @@ from timeweave.model.schedule import Schedule
 from timeweave.model.topology import PS_PER_S, Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan.build import UNLIMITED_BYTES, empty_schedule, finish_s
+from timeweave.plan.forest.cuts import divisions, tightest_cut
 from timeweave.plan.frames import least_chunk_bytes
 from timeweave.plan.gather.cuts import FlowGraph, bound_cut
 from timeweave.plan.gather.design import LaneDesigner
@@ -36,7 +37,6 @@ from timeweave.plan.gather.relays import WORTHWHILE, with_few_outsiders, with_ro
 from timeweave.plan.gather.sizes import USUAL_SENDS, Sizes, finest_bytes
 from timeweave.plan.gather.thrift import narrowed
 from timeweave.plan.gather.timing import Flooder, Work
-from timeweave.plan.joint.cuts import divisions, tightest_cut
 from timeweave.plan.options import Options
 from timeweave.plan.periodic import cost_s, may_repeat, repeat
 from timeweave.plan.periodic.weights import reweighted

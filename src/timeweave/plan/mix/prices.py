@@ -18,8 +18,7 @@ from timeweave.errors import InputError
 from timeweave.model.mix import Mix
 from timeweave.model.workload import Workload
 from timeweave.plan import api
-from timeweave.plan.joint.cuts import divisions
-from timeweave.plan.joint.proofs import Proof
+from timeweave.plan.forest.proofs import Proof
 from timeweave.plan.options import Options
 from timeweave.verify.bound import distances, lower_bound
 from timeweave.verify.joint_bound import bound_shares_s, joint_bound
@@ -57,7 +56,7 @@ def price_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> Priced:
                     (trial, found_s) if found_s > bound_s else (best_price, bound_s)
                 )
 
-    cut = Proof(workloads, divisions(workloads[0]), options)
+    cut = Proof(workloads, options)
     consider(cut.price, *_largest_gathers_cut(workloads, options))
     length = 1 / np.where(rate > 0, rate, np.inf)
     for _ in range(ROUNDS if any(each.traffic.ndim == 1 for each in workloads) else 1):

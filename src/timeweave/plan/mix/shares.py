@@ -1,7 +1,7 @@
 """Plan calls that no period suits: balance one flow, then plan each on its share.
 
 Joint paths pass bytes on by repeating a period. This serves where that is ruled out: by a fixed
-grid, a message cost, tiny relay buffers, the exact solver, or a gather of over 1,000 hosts.
+grid, a message cost, tiny relay buffers or the exact solver.
 
 A call's share of a link is its part of that link's load in the joint flow. So every call could end
 when the busiest link does, and links with room to spare leave each of them some slack.

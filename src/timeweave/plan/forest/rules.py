@@ -9,11 +9,11 @@ import numpy as np
 
 from timeweave.model.experts import Rule
 from timeweave.model.workload import Workload
-from timeweave.plan.joint.planner import cut_times_s
+from timeweave.plan.forest.cuts import crossing_bytes, cut_times_s, divisions
 
 
 def with_rules(
-    workloads: Sequence[Workload], parts: Sequence[np.ndarray], load: np.ndarray
+    workloads: Sequence[Workload], copies: Sequence[int], load: np.ndarray
 ) -> list[Workload]:
     """Each that has experts gets the division that is fastest for it, if all make the same one."""
     best = {number: it for number, it in enumerate(workloads) if it.experts and not it.rule}
@@ -22,13 +22,13 @@ def with_rules(
     from timeweave.plan.experts.domains import named_by_first  # they load the all-to-all's planner
     from timeweave.plan.experts.rule import LEAST_GAIN, RELAY_MESSAGES
 
-    best_s = dict.fromkeys(best, np.inf)
+    best_s, parts = dict.fromkeys(best, np.inf), divisions(workloads[0])
     for division in parts:
         ruled = [
             replace(it, rule=Rule(named_by_first(it, division[list(it.hosts)])))
             for it in best.values()
         ]
-        host_s = _host_times_s(workloads[0], ruled, parts, load)
+        host_s = _host_times_s(ruled, [copies[number] for number in best], parts, load)
         for number, each in zip(best_s, ruled, strict=True):
             time_s = host_s[list(each.hosts)].max()
             time_s += RELAY_MESSAGES * each.message_cost_s * (division is not parts[0])
@@ -38,12 +38,11 @@ def with_rules(
 
 
 def _host_times_s(
-    shared: Workload, ruled: Sequence[Workload], parts: Sequence[np.ndarray], load: np.ndarray
+    ruled: Sequence[Workload], copies: Sequence[int], parts: Sequence[np.ndarray], load: np.ndarray
 ) -> np.ndarray:
     """For each node, the time of the tightest cut around it."""
-    columns = [
-        (np.repeat(it.hosts, len(it.hosts)), np.tile(it.hosts, len(it.hosts)), it.traffic.ravel())
-        for it in ruled
-    ]
-    pairs = list(map(np.concatenate, zip(*columns, strict=True)))
-    return np.max([cut_times_s(shared, pairs, part, load)[part] for part in parts], axis=0)
+    times_s = (
+        cut_times_s(ruled[0], part, crossing_bytes(ruled, copies, part), load).max(axis=0)[part]
+        for part in parts
+    )
+    return np.max(list(times_s), axis=0)

@@ -16,7 +16,7 @@ from timeweave.model.mix import MixSchedule
 from timeweave.model.mix_file import decode_mix, encode_mix
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.plan import api
-from timeweave.plan.joint.whole import plan_whole
+from timeweave.plan.forest.whole import plan_whole
 from timeweave.plan.mix.planner import plan_mix
 from timeweave.plan.options import Options
 from timeweave.verify import verify
@@ -45,7 +45,7 @@ def test_any_workloads_get_valid_schedules_unless_the_buffers_are_tiny(kind, opt
         try:
             plan, verdict = refined(*[whole] * (not whole.moves_nothing), *calls, **options)
         except InputError as refusal:
-            assert "too small for a period" in str(refusal)
+            assert "only a relay can join" in str(refusal)
         else:
             planned += 1
             assert verify_mix(decode_mix(encode_mix(plan))) == verdict

@@ -1,0 +1,307 @@
+/* One pass of the search: each hop on a hot link tries other routes, parents and relays. */
+#include "forest.h"
+
+/* What a move must gain: any; one that deepens a tree; one that adds a guest; a steady strand's. */
+#define LEAST_GAIN 1.001
+#define DEEPER_GAIN 1.01
+#define GUEST_GAIN 1.03
+#define STEADY_GAIN 1.25
+
+/* A node whose hop is off the links. A guest that served only this node may have left with it. */
+typedef struct {
+    int node, top; /* the top is that guest, or else the node */
+    int above;     /* the top's parent */
+    Span depth;    /* of that parent */
+    double saved;
+} Cutting;
+
+static double gain_wanted(const Tree *tree) {
+    return tree->strand->is_steady && !tree->lane->rules->is_levelling ? STEADY_GAIN : 1;
+}
+
+static bool may_lose_child(const Tree *tree, int node) {
+    return !is_guest(tree, node) || tree->notes[node].children > 1;
+}
+
+static Cutting cut(const Tree *tree, int node) {
+    int parent = tree->parent[node];
+    double saved = lift(tree, route_of(tree, node));
+    int top = !may_lose_child(tree, parent) && draw(tree->lane, 4) ? parent : node;
+    if (top != node)
+        saved += lift(tree, route_of(tree, top));
+    int above = tree->parent[top];
+    return (Cutting){node, top, above, depth_of(tree, above, -1), saved / gain_wanted(tree)};
+}
+
+static void put_back(const Tree *tree, const Cutting *cutting) {
+    book(tree, route_of(tree, cutting->node), 1);
+    if (cutting->top != cutting->node)
+        book(tree, route_of(tree, cutting->top), 1);
+}
+
+/* Send away a guest that has no children left, and so on upwards. */
+static void dismiss_idle(const Tree *tree, int node) {
+    while (is_guest(tree, node) && !tree->notes[node].children) {
+        int parent = tree->parent[node];
+        book(tree, route_of(tree, node), -1);
+        detach(tree, node);
+        node = parent;
+    }
+}
+
+static int draw_parent(const Tree *tree, const Cutting *cutting, int turn) {
+    Lane *lane = tree->lane;
+    int members = tree->strand->members, node = cutting->node, above = cutting->above;
+    switch (turn) {
+    case 2:
+        return tree->parent[above];
+    case 3:
+        return draw(lane, tree->strand->nodes);
+    case 4:
+    case 5:
+        node = turn == 5 && !is_guest(tree, above) && draw(lane, 2) ? above : node;
+        return draw_near(lane, is_guest(tree, node) ? draw(lane, members) : node, members);
+    default:
+        return above;
+    }
+}
+
+/* Another route to the same parent, or to another one. */
+static bool regraft(const Tree *tree, const Cutting *cutting) {
+    int node = cutting->node, old = tree->parent[node], best = -1;
+    bool drops_guest = cutting->top != node;
+    const Rules *rules = tree->lane->rules;
+    bool has_choice = tree->strand->members > 2 && tree->strand->most_hops > 1;
+    float near_s = tree->notes[node].latency_s < rules->far_s ? (float)rules->far_s : INFINITY;
+    Span height = tree->notes[node].height;
+    /* A guest goes only once all its children have, so each is credited with a part of its hop. */
+    double owed = is_guest(tree, old) && !drops_guest
+                      ? -cost_of(tree, route_of(tree, old), -1) / tree->notes[old].children
+                      : 0;
+    double least = cutting->saved * (drops_guest ? GUEST_GAIN : 1 / LEAST_GAIN);
+    for (int turn = 0; turn < (rules->is_levelling ? 2 : has_choice ? 6 : 3); turn++) {
+        int other = draw_parent(tree, cutting, turn);
+        Span depth = other == cutting->above ? cutting->depth : depth_of(tree, other, cutting->top);
+        if (depth.hops == UNREACHED)
+            continue;
+        for (; depth.hops && spare_flight_s(tree, depth, 1, height) < 0; depth.hops--) {
+            depth.flight_s -= tree->notes[other].latency_s;
+            other = tree->parent[other];
+        }
+        if (depth.hops && !tree->passes_on[other])
+            continue;
+        double gain = depth.hops > cutting->depth.hops ? DEEPER_GAIN : 1;
+        double credit = owed && depth_of(tree, other, old).hops != UNREACHED ? owed : 0;
+        double limit = (least + credit) / gain;
+        float spare_s = spare_flight_s(tree, depth, 1, height);
+        Hop hop = {tree->host[other], tree->host[node], spare_s < near_s ? spare_s : near_s};
+        double cost = offer(tree, hop, limit, row_of(tree, 1));
+        if (cost < limit)
+            least = cost * gain - credit, best = other;
+    }
+    if (best < 0)
+        return false;
+    book(tree, row_of(tree, 1), 1);
+    attach(tree, node, best, row_of(tree, 1));
+    if (drops_guest)
+        detach(tree, old);
+    dismiss_idle(tree, cutting->above);
+    return true;
+}
+
+/* Route and book some hops into the rows from 1 on, if together they cost under `left`. The later
+ * hops hang from the first, whose latency is taken from theirs. */
+static bool route_all(const Tree *tree, Hop *hops, int count, double left) {
+    for (int done = 0; done < count; done++) {
+        int32_t *row = row_of(tree, 1 + done);
+        if (done)
+            hops[done].most_latency_s -= latency_of(tree, row_of(tree, 1));
+        double cost = offer(tree, hops[done], offer(tree, hops[done], left, row), row);
+        if (cost >= left) {
+            while (done)
+                book(tree, row_of(tree, done--), -1);
+            return false;
+        }
+        book(tree, row, 1);
+        left -= cost;
+    }
+    return true;
+}
+
+static int draw_guest(const Tree *tree, const Cutting *cutting) {
+    Lane *lane = tree->lane;
+    const Rules *rules = lane->rules;
+    int mode = draw(lane, 4), count = (int)rules->guest_count;
+    int centre = rules->place[tree->host[mode & 1 ? cutting->node : cutting->above]];
+    return rules->order[mode < 2 ? draw_near(lane, centre, count) : draw(lane, count)];
+}
+
+/* Another node that a new guest might serve too, or -1. A sibling is the likeliest to gain. */
+static int draw_companion(const Tree *tree, const Cutting *cutting) {
+    int nodes = tree->strand->nodes, node = cutting->node, other = draw(tree->lane, nodes);
+    for (int tries = 8; tries-- && tree->parent[other] != cutting->above;)
+        other = draw_near(tree->lane, node, nodes);
+    if (other == node || other == cutting->top || !has_hop(tree, other))
+        return -1;
+    int parent = tree->parent[other];
+    bool is_free = parent != node && may_lose_child(tree, parent);
+    Span depth = depth_of(tree, cutting->above, other);
+    return is_free && spare_flight_s(tree, depth, 2, tree->notes[other].height) >= 0 ? other : -1;
+}
+
+/* A new guest passes the node's bytes on, and perhaps a second node's too. */
+static bool invite(const Tree *tree, const Cutting *cutting) {
+    int node = cutting->node;
+    float spare_s = spare_flight_s(tree, cutting->depth, 2, tree->notes[node].height);
+    if (spare_s < 0 || !tree->lane->rules->guest_count)
+        return false;
+    int guest = draw_guest(tree, cutting);
+    if (node_of(tree, guest) >= 0 || (cutting->top == node && !empty_seats(tree)))
+        return false;
+    bool seeks_second = tree->strand->members > 2 && draw(tree->lane, 2);
+    int second = seeks_second ? draw_companion(tree, cutting) : -1;
+    Hop hops[3] = {{tree->host[cutting->above], guest, spare_s}, {guest, tree->host[node], spare_s}};
+    double saved = cutting->saved;
+    if (second >= 0) {
+        spare_s = spare_flight_s(tree, cutting->depth, 2, tree->notes[second].height);
+        hops[2] = (Hop){guest, tree->host[second], spare_s};
+        saved += lift(tree, route_of(tree, second));
+    }
+    if (!route_all(tree, hops, 2 + (second >= 0), saved / GUEST_GAIN)) {
+        if (second >= 0)
+            book(tree, route_of(tree, second), 1);
+        return false;
+    }
+    if (cutting->top != node) {
+        attach(tree, node, cutting->above, row_of(tree, 2)); /* until the new guest has the seat */
+        detach(tree, cutting->top);
+    }
+    int seat = seat_guest(tree, guest);
+    attach(tree, seat, cutting->above, row_of(tree, 1));
+    attach(tree, node, seat, row_of(tree, 2));
+    if (second >= 0)
+        attach(tree, second, seat, row_of(tree, 3));
+    return true;
+}
+
+static int draw_child(const Tree *tree, int node) {
+    int nodes = tree->strand->nodes, child = draw(tree->lane, nodes);
+    while (tree->parent[child] != node)
+        child = child + 1 < nodes ? child + 1 : 0;
+    return child;
+}
+
+/* The height of a node, were it not for one of its children. */
+static Span height_without(const Tree *tree, int node, int child) {
+    Span height = {0, 0};
+    for (int other = 0; tree->notes[node].children > 1 && other < tree->strand->nodes; other++)
+        if (tree->parent[other] == node && other != child) {
+            const Note *note = &tree->notes[other];
+            float flight_s = note->height.flight_s + note->latency_s;
+            height.hops = note->height.hops < height.hops ? height.hops : note->height.hops + 1;
+            height.flight_s = flight_s > height.flight_s ? flight_s : height.flight_s;
+        }
+    return height;
+}
+
+/* The node changes places with its parent, or with one of its children. */
+static bool swap(const Tree *tree, int node) {
+    int lower = tree->notes[node].children && draw(tree->lane, 2) ? draw_child(tree, node) : node;
+    int upper = tree->parent[lower], top = tree->parent[upper];
+    if (top == upper || !tree->passes_on[lower] || !may_lose_child(tree, upper))
+        return false;
+    Span depth = depth_of(tree, top, -1), rest = height_without(tree, upper, lower);
+    Hop hops[2] = {
+        {tree->host[top], tree->host[lower], spare_flight_s(tree, depth, 1, tree->notes[lower].height)},
+        {tree->host[lower], tree->host[upper], spare_flight_s(tree, depth, 2, rest)},
+    };
+    if (hops[1].most_latency_s < 0)
+        return false;
+    double saved = lift(tree, route_of(tree, lower));
+    saved += lift(tree, route_of(tree, upper));
+    if (!route_all(tree, hops, 2, saved / DEEPER_GAIN / gain_wanted(tree))) {
+        book(tree, route_of(tree, lower), 1);
+        book(tree, route_of(tree, upper), 1);
+        return false;
+    }
+    tree->notes[upper].height = rest;
+    attach(tree, lower, top, row_of(tree, 1));
+    attach(tree, upper, lower, row_of(tree, 2));
+    return true;
+}
+
+enum { LONGEST_CHAIN = 128 };
+
+/* The whole chain of guests that holds the node's hop is replaced by the cheapest way. */
+static bool reroute(const Tree *tree, int node) {
+    while (!may_lose_child(tree, node))
+        node = draw_child(tree, node);
+    int chain[LONGEST_CHAIN + 1] = {node}, length = 0;
+    double saved = 0;
+    do {
+        saved += lift(tree, route_of(tree, chain[length]));
+        chain[length + 1] = tree->parent[chain[length]];
+    } while (!may_lose_child(tree, chain[++length]) && length < LONGEST_CHAIN);
+    for (int at = 0; at < length; at++)
+        detach(tree, chain[at]);
+    note_host(tree, node);
+    int above = chain[length];
+    if (detour(tree, node, tree->host[above], saved / LEAST_GAIN / gain_wanted(tree), NEARBY)) {
+        dismiss_idle(tree, above);
+        return true;
+    }
+    while (length--) {
+        note_host(tree, chain[length]);
+        attach(tree, chain[length], chain[length + 1], route_of(tree, chain[length]));
+        book(tree, route_of(tree, chain[length]), 1);
+    }
+    return false;
+}
+
+static void visit(const Tree *tree, int node) {
+    Lane *lane = tree->lane;
+    Cutting cutting = cut(tree, node);
+    bool keeps_tree = lane->rules->is_levelling;
+    if (regraft(tree, &cutting) || (!keeps_tree && invite(tree, &cutting)))
+        return;
+    put_back(tree, &cutting);
+    if (keeps_tree)
+        return;
+    if (tree->strand->members > 2 && draw(lane, 2) && swap(tree, node))
+        return;
+    if (by_chance(lane, lane->rules->detour_chance))
+        reroute(tree, node);
+}
+
+static double heat_of(const Tree *tree, int node) {
+    double heat = 0;
+    EACH_LINK(at, tree, route_of(tree, node))
+        heat = tree->lane->links[*at].price > heat ? tree->lane->links[*at].price : heat;
+    return heat;
+}
+
+/* The next node from this one on that is drawn for a visit, or the number of nodes. */
+int first_hot(const Tree *tree, int node) {
+    const Rules *rules = tree->lane->rules;
+    for (; node < tree->strand->nodes; node++) {
+        if (!has_hop(tree, node))
+            continue;
+        double heat = heat_of(tree, node);
+        if (is_guest(tree, tree->parent[node])) { /* a guest goes only once its children have */
+            double guests = heat_of(tree, tree->parent[node]);
+            heat = guests > heat ? guests : heat;
+        }
+        if (heat >= rules->hot && by_chance(tree->lane, rules->chance * heat))
+            break;
+    }
+    return node;
+}
+
+/* Visit this node, which `first_hot` gave, and the later ones that it draws. */
+void improve(const Tree *tree, int node) {
+    take_notes(tree);
+    for (; node < tree->strand->nodes; node = first_hot(tree, node + 1)) {
+        tree->lane->work += VISIT_WORK;
+        visit(tree, node);
+    }
+}

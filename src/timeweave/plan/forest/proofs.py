@@ -1,0 +1,99 @@
+"""The best certificate that has been found for the joint bound of some calls."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Sequence
+from concurrent.futures import Executor
+from itertools import chain, takewhile
+
+import numpy as np
+
+from timeweave.model.workload import Workload
+from timeweave.plan.forest import tuning
+from timeweave.plan.forest.cuts import divisions, tightest_cut
+from timeweave.plan.options import Options
+from timeweave.verify.joint_bound import each_share_s
+
+
+class Proof:
+    """It starts with the tightest cut around a host, a rack or a pod.
+
+    Each workload counts for its `copies`. With a `load` that the links carry anyway, the bound
+    holds only for as long as that does.
+    """
+
+    def __init__(
+        self,
+        workloads: Sequence[Workload],
+        options: Options,
+        copies: Sequence[int] | None = None,
+        load: np.ndarray | None = None,
+        threads: Executor | None = None,
+    ) -> None:
+        self._workloads, self._options, self._threads = workloads, options, threads
+        self._copies, self._shared = copies or [1] * len(workloads), workloads[0]
+        self.load = np.zeros(len(self._shared.rate)) if load is None else load
+        self.parts = divisions(self._shared)
+        cut = tightest_cut(workloads, self.parts, copies, load)
+        self.price, self.bound_s = cut.price(self._shared), cut.time_s
+        self._tried = {self.price.tobytes()}
+        self.aim_s = self.bound_s  # no schedule for these very bytes can beat it
+        if any(each.experts for each in workloads):  # other rules could send fewer bytes across
+            both = (it.price(self._shared) for it in (cut, cut._replace(side=~cut.side)))
+            found = ((self._proved_s(it, Options()), it) for it in both if it.any())
+            self.bound_s, self.price = max(found, key=lambda pair: pair[0])
+        busy_s = self.load / np.where(self._shared.rate > 0, self._shared.rate, np.inf)
+        self.aim_s = max(self.aim_s, float(busy_s.max()))
+
+    def beside(self, load: np.ndarray) -> Proof:
+        """A new proof, for links that carry this load too."""
+        return Proof(self._workloads, self._options, self._copies, self.load + load, self._threads)
+
+    def try_fills(self, fill: np.ndarray, enough_s: float) -> None:
+        """Price the links that a flow fills.
+
+        Those may be all that leave the racks or pods, since one's trees can take over another's.
+        """
+        topology = self._shared.topology
+        hosts = np.concatenate([each.hosts for each in self._workloads])
+        leaving = (
+            np.isin(part, part[hosts])[topology.tail] & (part[topology.tail] != part[topology.head])
+            for part in self.parts
+        )
+        rates = (links * self._shared.rate for links in leaving)
+        whole = [
+            rate > 0 for rate in rates if (rate * fill).sum() > tuning.NEARLY_FULL * rate.sum()
+        ]
+        self._try((links * 1.0 for links in (*whole, fill > tuning.FULL)), enough_s)
+
+    def try_prices(self, price: np.ndarray, enough_s: float, steps: Sequence[int] = ()) -> None:
+        """A flow's own prices, rounded to 0 or 1 and then to these steps, to remove their noise."""
+        order, worth = np.argsort(price, kind="stable"), price * self._shared.rate
+        usual = price[order[np.searchsorted(worth[order].cumsum(), worth.sum() / 2)]]
+        self._try(((price > part * usual) * 1.0 for part in tuning.PRICED_FROM), enough_s)
+        self._try((np.rint(price / usual * count) for count in steps), enough_s)
+
+    def _try(self, prices: Iterable[np.ndarray], enough_s: float) -> None:
+        for price in prices:
+            if self.bound_s >= enough_s or self._options.expired():
+                return
+            if price.tobytes() not in self._tried and price.any():
+                self._tried.add(price.tobytes())
+                if (time_s := self._proved_s(price, self._options)) > self.bound_s:
+                    self.price, self.bound_s, self.aim_s = price, time_s, max(self.aim_s, time_s)
+
+    def _proved_s(self, price: np.ndarray, options: Options) -> float:
+        """Zero if the time is up before it is known."""
+
+        def shares_s(first: int) -> list[float]:
+            found = each_share_s(self._workloads[first::batches], price)
+            return list(takewhile(lambda _: not options.expired(), found))
+
+        batches = min(tuning.LANES, -(-len(self._workloads) // tuning.LEAST_PROVED_AT_ONCE))
+        each = self._threads.map if self._threads else map
+        found = list(chain.from_iterable(each(shares_s, range(batches))))
+        if len(found) < len(self._workloads):
+            return 0.0
+        copies = np.concatenate([self._copies[first::batches] for first in range(batches)])
+        loaded_s = (price * self.load).sum() / (price * self._shared.rate).sum()
+        return float((np.array(found) * copies).sum() + loaded_s)

@@ -1,0 +1,146 @@
+"""The strands that a search starts with: new ones, or those of the schedules that are running."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from timeweave.model.schedule import Schedule
+from timeweave.plan.build import route_ends
+from timeweave.plan.forest import binding, tuning
+from timeweave.plan.forest.cutting import cutting_of, is_wide, repeats_of
+from timeweave.plan.forest.sends import METHOD
+from timeweave.plan.forest.shapes import Shape
+from timeweave.plan.forest.strands import Call, Seedlings, Strands
+from timeweave.plan.options import Options
+from timeweave.plan.ragged import offsets_of
+
+
+def sown(
+    calls: Sequence[Call],
+    shape: Shape,
+    options: Options,
+    aim_s: float,
+    place: np.ndarray,
+    width: int,
+) -> Strands:
+    """All the calls' strands, not yet planted. In the hosts' `place`, neighbours are together."""
+    topology, rate = calls[0].workload.topology, calls[0].workload.rate
+    thin_rate, hops = (
+        float(np.quantile(rate[rate > 0], 0.25)),
+        [_most_hops(it, shape) for it in calls],
+    )
+    cuttings = []
+    for (workload, *_), most in zip(calls, hops, strict=True):
+        repeats = repeats_of(workload, options, shape.is_free) if most > 1 else 1
+        cuttings.append(cutting_of(workload, options, repeats, shape.is_free, thin_rate, aim_s))
+    strands = Strands(calls, cuttings, width)
+    ports = np.bincount(topology.tail[rate > 0], minlength=len(topology.hosts))
+    for number, (workload, copies, _, previous) in enumerate(calls):
+        first, (start, stop) = strands.count, strands.streams.first[number : number + 2]
+        is_pair, members = workload.collective == "all-to-all", len(workload.hosts)
+        new = _inherit(strands, number, place, previous) if previous else np.arange(stop - start)
+        root, _, size, grains = (column[start + new] for column in strands.streams[1:])
+        wanted = size * (copies / (thin_rate * aim_s * tuning.FIRST_PART))
+        parts = 2 ** np.ceil(np.log2(wanted.clip(1, tuning.MOST_GRAINS))).astype(np.int64)
+        # Any pair may be the hot one, so each starts on all of its ports, if they are not too many.
+        varies = is_pair and workload.varying and not is_wide(workload)
+        if varies:
+            spread = np.minimum(ports[root], tuning.SPREAD_ROUTES * ports[root] // (members - 1))
+            parts = -(-parts // spread.clip(1)) * spread.clip(1)
+        stream, turn, first_grain, count = _evenly(grains, parts)
+        seats = int(np.clip(0 if is_pair else members // 2, *tuning.SEATS)) * shape.is_free
+        added = strands.sow(number, Seedlings(new[stream], first_grain, count), place, seats)
+        records = strands.records
+        records["most_hops"][first:], records["is_steady"][first:] = hops[number], varies
+        if varies:
+            is_even = (spread == ports[root]) & (grains >= spread)
+            records["port"][added] = np.where(is_even[stream], turn, -1)
+    return strands
+
+
+def _most_hops(call: Call, shape: Shape) -> int:
+    if call.workload.collective == "all-to-all" and not shape.is_free:
+        return 1
+    was_deep = (
+        call.previous and call.previous.method == METHOD and call.previous.send_start_ps.any()
+    )
+    return max(shape.most_hops, tuning.SHALLOW_HOPS * bool(was_deep))
+
+
+def _evenly(grains: np.ndarray, parts: np.ndarray) -> tuple[np.ndarray, ...]:
+    """Streams in up to so many strands: each one's stream, turn in that, first grain and grains."""
+    parts = np.minimum(parts, grains)
+    stream = np.repeat(np.arange(len(grains)), parts)
+    turn = np.arange(len(stream)) - offsets_of(parts)[stream]
+    first, stop = (grains[stream] * at // parts[stream] for at in (turn, turn + 1))
+    return stream, turn, first, stop - first
+
+
+def _inherit(strands: Strands, number: int, place: np.ndarray, before: Schedule) -> np.ndarray:
+    """Sow a call's strands as its previous schedule has them, and return the streams that it lacks.
+
+    A hop keeps its parent if both hosts are still in the call, and its route if that still works.
+    Planting does the rest.
+    """
+    call, streams = strands.calls[number], strands.streams
+    workload, own = call.workload, slice(*streams.first[number : number + 2])
+    count, summed = own.stop - own.start, workload.collective == "reduce-scatter"
+    stream = _streams_of(before, strands, own)
+    total = np.bincount(stream + 1, before.chunk_bytes, count + 1)[stream + 1]
+    part = streams.grains[own][stream] / total
+    ends = before.chunk_offset, before.chunk_offset + before.chunk_bytes
+    first, stop = (np.rint(end * part).astype(np.int64) for end in ends)
+    kept = np.flatnonzero((stream >= 0) & (stop > first))
+    added = strands.sow(
+        number, Seedlings(stream[kept], first[kept], (stop - first)[kept]), place, 0
+    )
+    if not len(added):
+        return np.arange(count)
+
+    records = strands.records[added[0] :]
+    start, members = records["first"][0], records["members"][0]
+    parent = strands.parent[start : strands.nodes].reshape(len(added), members)
+    routes = strands.routes[start : strands.nodes].reshape(len(added), members, -1)
+    parent[:], routes[:, :, 0] = records["root"][:, None], binding.NO_LINK
+    row = np.full(len(stream), -1)
+    row[kept] = np.arange(len(kept))
+    row, route = row[before.send_chunk], before.send_route
+    hosts = route_ends(workload.topology, before.route_offsets, before.route_links)
+    inner, outer = (end[route] for end in (hosts[::-1] if summed else hosts))
+    root = streams.root[records["stream"]][row]
+    if workload.collective == "all-to-all":
+        is_kept = (inner == root) & (outer == streams.target[records["stream"]][row])
+        inner, outer = np.zeros_like(inner), np.ones_like(outer)
+    else:
+        node, relays = np.full(len(place), -1), np.zeros(len(place), bool)
+        node[strands.host[start : start + members]] = np.arange(members)
+        relays[list(workload.hosts)] = call.passes_on & (before.method == METHOD)
+        is_kept = ((inner == root) | relays[inner]) & (node[outer] >= 0)
+        inner, outer = node[inner], node[outer]
+    sends = np.flatnonzero(is_kept & (row >= 0))
+    parent[row[sends], outer[sends]] = inner[sends]
+    routes[row[sends], outer[sends]] = _rows(before, workload.rate, strands.width)[route[sends]]
+    return np.flatnonzero(np.bincount(stream[kept], minlength=count) == 0)
+
+
+def _streams_of(before: Schedule, strands: Strands, own: slice) -> np.ndarray:
+    """For each of its chunks, the stream of the call that has the same ends, or -1."""
+    base = len(before.workload.topology.hosts) + 1
+    keys = strands.streams.root[own].astype(np.int64) * base + strands.streams.target[own]
+    origin, target = before.chunk_origin.astype(np.int64), before.chunk_target.astype(np.int64)
+    wanted = np.where(origin < 0, target * base - 1, origin * base + target)
+    order = np.argsort(keys, kind="stable")
+    found = order[np.searchsorted(keys[order], wanted).clip(max=len(keys) - 1)]
+    return np.where(keys[found] == wanted, found, -1)
+
+
+def _rows(before: Schedule, rate: np.ndarray, width: int) -> np.ndarray:
+    """Its routes. One that no longer works is empty."""
+    offsets, links = before.route_offsets, before.route_links
+    lengths = np.diff(offsets)
+    works = (np.minimum.reduceat(rate[links], offsets[:-1]) > 0) & (lengths <= width)
+    rows = np.full((len(lengths), width), binding.NO_LINK, np.int32)
+    rows[np.arange(width) < (lengths * works)[:, None]] = links[np.repeat(works, lengths)]
+    return rows

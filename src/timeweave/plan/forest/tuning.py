@@ -1,0 +1,78 @@
+"""The search's constants. journal/one-search.md says what they were measured on."""
+
+# When it stops. Work is counted in units of about 30 ns, so that no clock decides the result.
+GOAL, SMALL_GOAL = 1.002, 1.0005  # of the bound, for the fullest link
+LATE_GOAL = 1.016  # towards which the goal rises as the work is spent
+SHALLOW_GOAL, DEAR_GOAL = 1.002, 1.01  # the second is for a wide call, or for running groups
+SMALL_SENDS = 20_000  # a job that needs no more is searched in under a second
+WORK_A_SEND, MOST_WORK = 1500, (60_000_000, 400_000_000)  # for each that is needed; and its limits
+HURRIED_WORK = 1_000_000  # which is done even after a deadline
+ROUNDS, SHALLOW_ROUNDS = 6, 2
+STALLED = 0.999  # a round that does not end below this part of the best time is the last
+
+# A link's price grows by e for each 1 / sharpness of the time. Soft prices spread the load in few
+# passes, and sharp ones level the top.
+PLANTING_SHARPNESS = 4.0, 64.0  # the second is for a wide all-to-all, whose strands are all tiny
+FIRST_SHARPNESS, SHARPENING, MIXING_SHARPNESS = 16.0, 1.6, 64.0
+POLISHING = 64.0, 110.0, 200.0, 400.0
+SETTLED = 0.12  # prices are sharpened after a pass that gains less than this over the sharpness
+MIXING_PASSES = 12  # of each later round
+LEVELLING = 16.0, 32.0, 64.0  # of the passes that spare no link
+HOT_EXPONENT = 4.0  # a link is left alone if its price is this many powers of e below the top's,
+COOL, COOLING = 0.99, 0.03  # or if it is under this part of the bound, which each round lowers
+CHANCES = 0.5, 5.0  # of a visit: where only peaks are left, and where everything is too full
+PLANTING_OFFERS = 2, 12  # of a few routes each; the second is for a small job
+DETOUR_CHANCE, SMALL_DETOUR_CHANCE = (
+    0.25,
+    0.02,
+)  # of a fruitless visit, if pairs need relays; or not
+
+# Lanes. Each round of a pass is some milliseconds of work, and a small part of any link's strands.
+LANES, LANES_FROM_NODES = 8, 200_000
+ROUND_WORK, PASS_ROUNDS = 100_000, (12, 200)
+
+# Strands.
+MOST_NODES = 6_000_000  # beyond them, no strand is halved. Each takes about 40 bytes
+CHEAP_NODES, CHEAP_GROWTH = 800_000, 32  # up to both, strands are halved as if they were so many
+FIRST_PART = 1 / 6  # of a thin link, that a strand takes at first
+SEATS = 2, 8  # for guests: half as many as a tree has members, within these limits
+MOST_GRAINS = 4096
+PAIR_GRAINS, TREE_GRAINS, LEAST_GRAINS = 256, 1024, 4  # where pieces are restricted
+SPREAD_ROUTES = 8  # on each port, at most, over which a call whose counts vary starts
+MOST_TABLE_ENTRIES = 1 << 28  # beyond them, only some of the routes to each leaf are tried
+
+# Trees. Each hop after the first loses a period, and adds its latency to the whole step.
+FIRST_HOPS, REPEATS = 6, 2048
+LEAST_PIECE_BYTES, FINEST_PIECE_BYTES = 64, 16  # of a stream; the second is for tiny relay buffers
+SLOW = 1.05  # of the bound; a host whose ports would need longer for direct trees gets a deputy
+FLIGHT_PART = 0.001  # of the bound, by which a tree's latency may pass the planted trees' longest
+EXCESS_PART = 0.25  # or this part of what the fullest link is over the bound,
+FIRST_FLIGHT_PART = 0.005  # but in the first round no more than this part of the bound
+FILLING_LOSS = 0.003  # a call gets more repeats if its deepest tree loses more than this
+EXPORT_LOSS = 0.01  # and fewer, at up to this loss, if its flat export would be too large
+
+# Shallow trees. To agents, each piece of a sum is a frame and each relay a wait. A piece is what a
+# host's ports send in the time of one message, within these limits.
+SHALLOW_HOPS, SHALLOW_REPEATS, DEEPER_GAIN = 3, 128, 1.002
+AGENTS_REPEATS, AGENTS_DEEPER_GAIN = 32, 1.15
+PIECE_BYTES = 16 << 10, 128 << 10
+AGENTS_GRAINS = 2, 16  # of a shard that repeats: the least, and the most
+# A link with so many times the usual latency joins two sites, and each loss on it costs agents a
+# long round trip. So their shards cross it once, even for no gain.
+FAR = 10
+# Where counts vary, some host receives about so much more than planned in every step. The weakest
+# hosts are then the slowest, so sums are kept away from them, if such a step gains this much.
+POPULAR, WORTH_SPARING = 0.3, 1.03
+WORTH_A_CHANGE = 1.01  # what a search must gain before running groups get other routes
+ROOM_SLOWING = 1.2  # of a call whose sums overfill a relay, at each try
+
+# Certificates. One is tried with a price of 1 on the links that cost over these parts of the usual
+# price, and then with so many steps up to that price.
+PRICED_FROM, PRICE_STEPS = (0.5, 0.2, 0.7, 0.03), (2, 4, 16)
+PRICE_MEMORY = 0.15  # the latest pass's part in the mean of the prices
+FULL, NEARLY_FULL = 0.99, 0.9  # of the fullest link's time: for one link, and a tier's mean
+DOUBTED = 1.015  # if soft prices settle this far above the bound, the bound may be at fault
+LEAST_PROVED_AT_ONCE = 16  # calls, by one thread
+
+# About what follows the search, to emit, verify and write. It matters only to a deadline.
+CLOSING_S_PER_NODE, CLOSING_S_PER_CALL_LINK = 5e-7, 6e-8
