@@ -22,10 +22,8 @@ HOT_EXPONENT = 4.0  # a link is left alone if its price is this many powers of e
 COOL, COOLING = 0.99, 0.03  # or if it is under this part of the bound, which each round lowers
 CHANCES = 0.5, 5.0  # of a visit: where only peaks are left, and where everything is too full
 PLANTING_OFFERS = 2, 12  # of a few routes each; the second is for a small job
-DETOUR_CHANCE, SMALL_DETOUR_CHANCE = (
-    0.25,
-    0.02,
-)  # of a fruitless visit, if pairs need relays; or not
+# Of a search through many relays, after a fruitless visit: where pairs need them; in a small job.
+DETOUR_CHANCE, SMALL_DETOUR_CHANCE = 0.25, 0.02
 
 # Lanes. Each round of a pass is some milliseconds of work, and a small part of any link's strands.
 LANES, LANES_FROM_NODES = 8, 200_000

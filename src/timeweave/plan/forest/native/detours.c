@@ -1,7 +1,7 @@
 /* The cheapest way from a node to the rest of its tree through any number of relays, by Dijkstra.
  *
  * The search goes inwards from the node. Its states are the hosts, each leaf as the near end of a
- * path between switches, and each leaf as the far end. So every leg is a route that the fabric offers.
+ * path between switches, and each leaf as the far end. So the fabric offers every leg.
  */
 #include "forest.h"
 

@@ -21,7 +21,7 @@ typedef struct {
     const int32_t *starts, *links; /* of each host, or of each leaf */
 } Lists;
 
-/* A leaf is a switch with hosts. Switches are numbered from 0, and leaves have their own numbers. */
+/* A leaf is a switch with hosts. Switches are numbered from 0, and leaves have numbers too. */
 typedef struct {
     int64_t hosts, switches, leaves, links;
     int64_t width;        /* the links of the longest route */
@@ -75,7 +75,7 @@ typedef struct {
     double per_second;    /* the fill that a second is worth */
     double far_s;         /* a hop with less latency does not move to a route with more */
     int64_t planting_offers, may_detour;
-    int64_t is_levelling; /* only routes change, and steady strands move as freely as others */
+    int64_t is_levelling; /* only routes change, to none longer; steady strands move freely */
     int64_t guest_count;
     const uint8_t *may_guest, *is_slow; /* by host */
     const int32_t *order, *place; /* the possible guests with neighbours together, and by host */
@@ -148,11 +148,14 @@ typedef struct {
 typedef struct {
     int inner, outer; /* hosts */
     float most_latency_s;
+    int most_links; /* 0 for any number */
 } Hop;
 
 static inline int count_of(Lists lists, int at) { return lists.starts[at + 1] - lists.starts[at]; }
 
-static inline const int32_t *links_of(Lists lists, int at) { return lists.links + lists.starts[at]; }
+static inline const int32_t *links_of(Lists lists, int at) {
+    return lists.links + lists.starts[at];
+}
 
 static inline int draw(Lane *lane, int count) {
     lane->random = lane->random * 6364136223846793005u + 1;
@@ -209,6 +212,12 @@ static inline int32_t *row_of(const Tree *tree, int row) {
 static inline void copy_route(const Tree *tree, const int32_t *route, int32_t *into) {
     for (int at = 0; at < tree->width; at++)
         into[at] = route[at];
+}
+
+static inline int length_of(const Tree *tree, const int32_t *route) {
+    int length = 0;
+    EACH_LINK(at, tree, route) length++;
+    return length;
 }
 
 static inline bool has_hop(const Tree *tree, int node) {

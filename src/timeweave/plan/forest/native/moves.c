@@ -94,7 +94,8 @@ static bool regraft(const Tree *tree, const Cutting *cutting) {
         double credit = owed && depth_of(tree, other, old).hops != UNREACHED ? owed : 0;
         double limit = (least + credit) / gain;
         float spare_s = spare_flight_s(tree, depth, 1, height);
-        Hop hop = {tree->host[other], tree->host[node], spare_s < near_s ? spare_s : near_s};
+        Hop hop = {tree->host[other], tree->host[node], spare_s < near_s ? spare_s : near_s,
+                   rules->is_levelling ? length_of(tree, route_of(tree, node)) : 0};
         double cost = offer(tree, hop, limit, row_of(tree, 1));
         if (cost < limit)
             least = cost * gain - credit, best = other;
@@ -160,11 +161,12 @@ static bool invite(const Tree *tree, const Cutting *cutting) {
         return false;
     bool seeks_second = tree->strand->members > 2 && draw(tree->lane, 2);
     int second = seeks_second ? draw_companion(tree, cutting) : -1;
-    Hop hops[3] = {{tree->host[cutting->above], guest, spare_s}, {guest, tree->host[node], spare_s}};
+    Hop hops[3] = {{tree->host[cutting->above], guest, spare_s, 0},
+                   {guest, tree->host[node], spare_s, 0}};
     double saved = cutting->saved;
     if (second >= 0) {
         spare_s = spare_flight_s(tree, cutting->depth, 2, tree->notes[second].height);
-        hops[2] = (Hop){guest, tree->host[second], spare_s};
+        hops[2] = (Hop){guest, tree->host[second], spare_s, 0};
         saved += lift(tree, route_of(tree, second));
     }
     if (!route_all(tree, hops, 2 + (second >= 0), saved / GUEST_GAIN)) {
@@ -211,9 +213,10 @@ static bool swap(const Tree *tree, int node) {
     if (top == upper || !tree->passes_on[lower] || !may_lose_child(tree, upper))
         return false;
     Span depth = depth_of(tree, top, -1), rest = height_without(tree, upper, lower);
+    Span kept = tree->notes[lower].height;
     Hop hops[2] = {
-        {tree->host[top], tree->host[lower], spare_flight_s(tree, depth, 1, tree->notes[lower].height)},
-        {tree->host[lower], tree->host[upper], spare_flight_s(tree, depth, 2, rest)},
+        {tree->host[top], tree->host[lower], spare_flight_s(tree, depth, 1, kept), 0},
+        {tree->host[lower], tree->host[upper], spare_flight_s(tree, depth, 2, rest), 0},
     };
     if (hops[1].most_latency_s < 0)
         return false;

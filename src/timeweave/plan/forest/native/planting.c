@@ -1,16 +1,18 @@
 /* First trees, and the mending of trees that have lost routes or hosts. */
 #include "forest.h"
 
-/* A member from `start` up to `stop` that is fit to pass a whole shard on, or -1. */
-static int draw_helper(const Tree *tree, int start, int stop) {
-    int node = start + draw(tree->lane, stop - start);
+/* A member from `start` up to `stop` that is fit to pass a whole shard on, or -1. Strands take
+ * them in turn. */
+static int choose_helper(const Tree *tree, int start, int stop) {
+    int64_t turn = tree->strand - tree->lane->forest->strands;
+    int node = start + (int)((turn + start) % (stop - start));
     for (int left = stop - start; left; left--, node = node + 1 < stop ? node + 1 : start)
         if (tree->passes_on[node] && !tree->lane->rules->is_slow[tree->host[node]])
             return node;
     return -1;
 }
 
-/* Every member hangs from the root, but through a drawn envoy in each domain of each tier. A slow
+/* Every member hangs from the root, but through an envoy in each domain of each tier. A slow
  * root has only one child, a deputy that takes its place. */
 static void choose_parents(const Tree *tree) {
     const Rules *rules = tree->lane->rules;
@@ -18,7 +20,7 @@ static void choose_parents(const Tree *tree) {
     int tiers = tree->strand->most_hops - 1, top = -1;
     if (members > 2 && tiers && rules->is_slow[tree->host[root]]) {
         for (int reach = 2; top < 0 && reach < 2 * members; reach *= 2)
-            top = draw_helper(tree, root > reach ? root - reach : 0,
+            top = choose_helper(tree, root > reach ? root - reach : 0,
                               root + reach < members ? root + reach + 1 : members);
         tiers -= top >= 0;
     }
@@ -34,7 +36,7 @@ static void choose_parents(const Tree *tree) {
             int above = parent[start];
             if (stop - start == 1 || above != parent[start + 1] || (start <= above && above < stop))
                 continue;
-            int envoy = draw_helper(tree, start, stop);
+            int envoy = choose_helper(tree, start, stop);
             for (int node = start; node < stop && envoy >= 0; node++)
                 parent[node] = node == envoy ? above : envoy;
         }
@@ -53,7 +55,7 @@ static bool connect_upwards(const Tree *tree, int node) {
     if (connect_upwards(tree, parent)) {
         if (has_route)
             return true;
-        if (first_route(tree, (Hop){tree->host[parent], tree->host[node], INFINITY}, route)) {
+        if (first_route(tree, (Hop){tree->host[parent], tree->host[node], INFINITY, 0}, route)) {
             book(tree, route, 1);
             return true;
         }

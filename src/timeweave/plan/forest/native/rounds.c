@@ -47,7 +47,9 @@ static bool still_gains(const Lane *lane, const Change *heading) {
 #define EACH_PROPOSAL(heading, news)                                                               \
     for (const Change *heading = (news); heading->link; heading += 1 + heading->link)
 
-static int64_t saved_length(const Tree *tree) { return 1 + tree->strand->nodes * (2 + tree->width); }
+static int64_t saved_length(const Tree *tree) {
+    return 1 + tree->strand->nodes * (2 + tree->width);
+}
 
 static void save(const Tree *tree, int32_t *saved) {
     size_t nodes = (size_t)tree->strand->nodes, bytes = nodes * sizeof *saved;

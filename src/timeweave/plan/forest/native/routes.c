@@ -2,6 +2,7 @@
 #include "forest.h"
 
 enum { UP, DOWN, CLASS_TRIES = 3 };
+#define LINK_TOLL 0.1 /* of a first route's cost, since links that are idle now may fill later */
 
 /* Write one class's links from a switch to a leaf, and add their prices to `price`. Returns their
  * number, or -1 if the class does not lead there or the price reaches `most`. */
@@ -80,7 +81,7 @@ static bool draw_ports(Lane *lane, const int hosts[2], int ends[2]) {
 typedef struct {
     const Tree *tree;
     int hosts[2];
-    float most_latency_s;
+    Hop hop;
     double haste; /* a route's cost grows by e for each 1 / haste seconds of its latency */
     double least;
     int32_t *best;
@@ -89,7 +90,7 @@ typedef struct {
 static Bidding bidding_for(const Tree *tree, Hop hop, double haste, double least, int32_t *into) {
     bool inward = tree->strand->is_summed;
     int source = inward ? hop.outer : hop.inner, target = inward ? hop.inner : hop.outer;
-    return (Bidding){tree, {source, target}, hop.most_latency_s, haste, least, into};
+    return (Bidding){tree, {source, target}, hop, haste, least, into};
 }
 
 static void bid(Bidding *bidding, const int32_t *row) {
@@ -97,9 +98,11 @@ static void bid(Bidding *bidding, const int32_t *row) {
     if (!(cost < bidding->least))
         return;
     float latency_s = latency_of(bidding->tree, row);
+    int length = length_of(bidding->tree, row), most_links = bidding->hop.most_links;
     if (bidding->haste)
-        cost *= exponential(bidding->haste * latency_s);
-    if (cost < bidding->least && latency_s <= bidding->most_latency_s) {
+        cost *= exponential(bidding->haste * latency_s + LINK_TOLL * length);
+    if (cost < bidding->least && latency_s <= bidding->hop.most_latency_s &&
+        (!most_links || length <= most_links)) {
         bidding->least = cost;
         copy_route(bidding->tree, row, bidding->best);
     }
@@ -181,8 +184,8 @@ bool first_route(const Tree *tree, Hop hop, int32_t *into) {
     return bidding.least < INFINITY;
 }
 
-/* Fill the hops to one leaf, and return the links of the longest path to it. Only a small fabric has
- * classes that take a longer way than the first. */
+/* Fill the hops to one leaf, and return the links of the longest path to it. Only a small fabric
+ * has classes that take a longer way than the first. */
 API int64_t forest_count_hops(const Fabric *fabric, int64_t last, int64_t has_detours) {
     int longest = 0, goal = fabric->leaf_switch[last];
     for (int64_t first = 0; first < fabric->leaves; first++) {

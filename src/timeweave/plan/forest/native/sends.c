@@ -21,7 +21,8 @@ typedef struct {
 
 static uint64_t hash_of(const Tree *tree, const int32_t *route) {
     uint64_t hash = 0;
-    EACH_LINK(at, tree, route) hash = ((hash ^ hash >> 31) + (uint64_t)*at + 1) * 0x9E3779B97F4A7C15u;
+    EACH_LINK(at, tree, route)
+        hash = ((hash ^ hash >> 31) + (uint64_t)*at + 1) * 0x9E3779B97F4A7C15u;
     return hash;
 }
 
