@@ -38,6 +38,7 @@ So the record keeps one quorum for each generation since the last that every ran
 - The first rule counted only the members that stay. It stopped a job whose two replacements had arrays that did not fit, and were about to raise. Those now count as ended.
 - Exits were to be taken from the reports that agents already made. Those are sent once, and are lost while no controller answers. Heartbeats now list them for ten minutes.
 - A generation's number does not name it. After two rollbacks, two generations can share one, and the ranks of one would vouch for the other. So a membership names its epoch.
+- Every group with a waiting spare first waited 4 s after a start for the hosts to be heard. A recorded fault run showed that this can use up the 22 s of an agent's restart. A group that resumes has not failed, so it no longer waits.
 - Giving the doubt as the reason for every wait misled, while the first of many ranks had come. Giving it only when nothing else was in the way
   told the last rank to give up that too few had come. So it is given from the first time that it decides.
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import timeweave
-from tests.client.simulation.programs import Script, keywords, staged
+from tests.client.simulation.programs import Program, Script, keywords, staged
 from tests.client.simulation.sharded import sharded, strike
 from timeweave import CollectiveError
 from timeweave.control.storage.store import EPOCH_KEY, Entry, new_epoch
@@ -404,3 +404,21 @@ def test_the_exits_of_a_launch_that_a_restore_has_ended_do_not_hold_up_the_next(
         for rank in 2, 3:
             stage.kill(rank, programs[rank])
         assert stage.results(programs[:2]) == [(0, 1)] * 2
+
+
+def test_an_agents_restart_fails_no_call_though_all_controllers_are_down_for_most_of_it():
+    """A process that waits to be admitted makes no difference."""
+
+    def work(group):
+        group.barrier()
+        stage.sleep(5)
+        group.barrier()
+        return group.generation
+
+    with staged(4) as stage:
+        programs = stage.launch(work, range(3))
+        stage.kernel.run(4)
+        Program(stage.cluster, work, 0, 3, 3, 60, admit=True)
+        restart_all(stage.cluster, 20)
+        stage.cluster.restart_agent("h1", away_s=1)
+        assert stage.results(programs) == [0] * 3

@@ -599,7 +599,8 @@ class Rendezvous:
         """To going on from a record that is not current."""
         came = ranks_of(filter(record.has_member, joins))
         is_whole = came == ranks_of(record.membership.members)
-        is_whole &= not any(join.admit for join in joins)  # or they may all have been replaced
+        # Under `run`, ranks whose generation has failed may all have been replaced.
+        is_whole &= not any(j.admit and not j.resuming for j in filter(record.has_member, joins))
         if time.monotonic() < self._heard_all_s and not is_whole:
             return Wait("the controllers have just started, and are hearing the hosts")
         return history.objection(record, joins, self._listings)
