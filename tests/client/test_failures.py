@@ -273,6 +273,29 @@ def test_a_link_too_slow_for_the_step_is_named(tmp_path):
     assert all("too slow" in error and "h2->switch" in error for error in errors), errors
 
 
+LONG_STEP = r"""
+import os, re, numpy as np, timeweave
+out, data = np.zeros(3 << 22), np.frombuffer(bytearray(os.urandom(24 << 22)))  # won't pack
+with timeweave.connect() as group:
+    try:
+        group.all_to_all(out, data)
+    except timeweave.CollectiveError as error:
+        group.timeout_s = float(re.search(r"too long: .* pass timeout_s=(\d+)", str(error))[1])
+        group.reform()
+        group.all_to_all(out, data)
+        os.write(1, f"{error.kind} {group.subgroup(range(3)).timeout_s > 3}\n".encode())
+"""
+
+
+def test_a_call_that_is_too_long_for_its_timeout_is_refused_with_a_value_that_works(tmp_path):
+    with api.up(star(1, 1, 1), tmp_path, slowdown=300, workers=1) as shaped:
+        command, (reader, writer) = [sys.executable, "-c", LONG_STEP], os.pipe()
+        settings = {"TIMEWEAVE_TIMEOUT_S": "3"}
+        with shaped.launch(command, env=settings, stdout=writer), open(reader) as lines:
+            os.close(writer)
+            assert lines.readlines() == ["slow True\n"] * 3
+
+
 def test_a_reform_survives_the_leaders_death(tmp_path):
     try:
         find_etcd()

@@ -18,7 +18,6 @@ def test_a_long_call_behind_a_crawling_port_fails_in_time():
 
 
 @pytest.mark.parametrize("seed", [1079, 1083])
-@with_any_luck
 def test_a_call_that_keeps_to_its_limit_behind_one_finishes(seed):
     run_crawling(seed)
 

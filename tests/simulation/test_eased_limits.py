@@ -11,7 +11,6 @@ from tests.simulation.default_timeout import (
 )
 from tests.simulation.healing import LongCall
 from tests.simulation.job import require
-from tests.simulation.luck import with_any_luck
 from tests.simulation.test_deadlines import slow_down
 from tests.simulation.timed import FAULT_S, TimedJob
 
@@ -49,7 +48,6 @@ def test_pauses_of_27_s_while_a_rank_is_late_cost_only_time_or_fail_a_call_in_ti
     require_the_rule(job)
 
 
-@with_any_luck
 @also_at_the_default
 def test_a_short_call_outlasts_a_port_at_8_percent_and_a_restart():
     job = LongCall(1).allow(60)

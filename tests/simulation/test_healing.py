@@ -7,10 +7,10 @@ from functools import partial
 
 import pytest
 
-from tests.simulation.crawling import run_crawling
+from tests.simulation.crawling import run_crawling, slow_port
 from tests.simulation.default_timeout import also_at_the_default, require_a_timely_error
 from tests.simulation.healing import LongCall, crawl, run_healing
-from tests.simulation.job import Job, Version, ample_s
+from tests.simulation.job import Job, Version, ample_s, require
 from tests.simulation.test_deadlines import cut_off, drop_large_packets, slow_down
 from tests.simulation.test_promises import finish, star, start
 from tests.simulation.timed import freeze_host
@@ -236,3 +236,47 @@ def test_no_story_of_troubles_that_pass_breaks_a_promise(seed):
 @also_at_the_default
 def test_nor_do_two_pauses_in_a_call_of_two_steps():
     run_healing(6)
+
+
+@also_at_the_default
+def test_two_pauses_of_12_s_that_are_under_a_second_apart_cost_only_time():
+    job = LongCall(4, seed=5, is_ample=True)
+    job.pause(2, 3.36, 12)
+    job.pause(2, 15.96, 12)
+    require(not job.errors(), "the call failed")
+
+
+@pytest.mark.parametrize("is_ample", [True, False])
+def test_a_pause_just_after_a_long_restart_fails_a_call_in_time(is_ample):
+    """No moment between the two shows every host to be alive."""
+    job = LongCall(4, seed=34, is_ample=is_ample)
+    job.slow(4, 0, 8, 0.02)
+    job.restart(0, job.began_s + 4, 7)
+    job.network.run(job.began_s + 60, lambda: job.membership.generation)
+    job.stall(1, job.network.now + 0.5, 12)
+    require_a_timely_error(job, job.began_s + 4 + 30)
+
+
+def test_a_host_behind_a_queue_of_8_s_hears_in_time_after_a_long_restart():
+    job = LongCall(2, seed=21, queue_kib=160)
+    job.at(0, crawl, 3)
+    job.restart(2, job.began_s + 3.8, 16.8)
+    require(job.errors()[-1][0] <= 30, "the error came late")
+
+
+def test_a_step_behind_a_slow_port_with_a_short_queue_fails_neither_late_nor_inside_its_limit():
+    def errors(planned_s, host, factor, is_ample):
+        job = LongCall(planned_s, seed=15, queue_kib=16, is_ample=is_ample)
+        job.at(0.8, slow_down, host, factor)
+        return job.errors()
+
+    require(all(at_s <= 30.8 for at_s, _ in errors(2, 0, 0.045, False)), "the error came late")
+    require(not errors(4, 3, 0.07, True), "it failed inside its limit")
+
+
+@also_at_the_default
+def test_a_dip_of_one_sender_fails_no_long_call_before_22_s():
+    job = LongCall(12, queue_kib=32, is_ample=True)
+    job.at(9, slow_port, 2, (0,), 0.015)
+    job.at(9 + 21, slow_port, 2, (0,), 1)
+    require(not job.errors(), "it failed while the dip lasted")

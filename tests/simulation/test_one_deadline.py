@@ -322,7 +322,6 @@ def test_a_trunk_that_keeps_both_steps_inside_their_limits_fails_neither(factor)
     assert not any(errors) and after_s > 55
 
 
-@with_any_luck
 @also_at_the_default
 def test_nor_does_one_with_a_short_queue():
     for factor in 0.08, 0.09:
@@ -331,7 +330,6 @@ def test_nor_does_one_with_a_short_queue():
 
 
 @pytest.mark.parametrize(("timeout_s", "words"), [(30, "too long"), (40, "too slow")])
-@with_any_luck
 def test_a_long_call_across_a_crawling_trunk_fails_in_time(timeout_s, words):
     job = start(two_racks(GBPS), "all-to-all", 1_190_000).allow(timeout_s)  # planned for 19 s
     job.network.queue_bytes = 16 << 10

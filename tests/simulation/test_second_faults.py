@@ -11,7 +11,6 @@ from tests.simulation.crawling import slow_port
 from tests.simulation.default_timeout import also_at_the_default, require_the_rule
 from tests.simulation.healing import LongCall, crawl
 from tests.simulation.job import Version, ample_s, require
-from tests.simulation.luck import with_any_luck
 from tests.simulation.test_deadlines import cut_off, drop_large_packets, freeze_rank, slow_down
 from tests.simulation.test_promises import finish, line, start
 from tests.simulation.timed import freeze_host
@@ -149,7 +148,6 @@ def test_nor_does_a_relay_that_pauses_just_after_a_rank_has_frozen():
         require(after_s < 30, "the error came late")
 
 
-@with_any_luck
 def test_a_port_that_all_but_stops_late_in_a_slow_first_step_fails_the_call_in_time():
     job = LongCall(4, 12, steps=2)
     job.at(0, slow_down, 1, 0.082)

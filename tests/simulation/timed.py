@@ -255,11 +255,16 @@ def freeze_host(job: TimedJob, index: int) -> None:
 FAULTS = None, freeze_host, freeze_rank, cut_off, slow_down, drop_large_packets
 
 
-def run_timed(seed: int) -> str:
-    """How it ended. Raises Violation if a promise breaks."""
+def run_timed(seed: int, is_ample: bool = False) -> str:
+    """How it ended. Raises Violation if a promise breaks.
+
+    With an ample `timeout_s`, only hosts and ranks that stop must still fail a call in 30 s.
+    """
     random = Random(f"timed {seed}")
-    fault, victim = random.choice(FAULTS), random.randrange(HOSTS)
+    fault, victim = random.choice(FAULTS[1:4] if is_ample else FAULTS), random.randrange(HOSTS)
     job = TimedJob(seed, 1 << 16 if fault in (slow_down, drop_large_packets) else 64)
+    if is_ample:
+        job.allow(3600)
     stalled, restarted = random.sample(range(HOSTS), 2)
     stalls, restarts = random.choice([(True, False), (False, True), (True, True)])
     story = f"seed {seed}: {fault and fault.__name__} on h{victim}"

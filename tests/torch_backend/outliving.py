@@ -40,6 +40,20 @@ def priorities():
     dist.destroy_process_group()
 
 
+def timeouts():
+    def timeout_of(group):
+        assert sum_of_launched_ranks(group) == sum(dist.get_process_group_ranks(group))
+        return group._runner.group._channel._deadline.timeout_s
+
+    dist.init_process_group("timeweave", pg_options=Options(timeout_s=90))
+    assert timeout_of(dist.group.WORLD) == timeout_of(dist.new_group()) == 90
+    assert timeout_of(dist.new_group(pg_options=Options(timeout_s=45))) == 45
+    with pytest.raises(ValueError, match="timeout_s is 1, not a number of at least 3"):
+        dist.new_group(pg_options=Options(timeout_s=1))
+    dist.barrier()
+    dist.destroy_process_group()
+
+
 def shrink():
     """Rank 0 takes PyTorch's store with it."""
     dist.init_process_group("timeweave", pg_options=Options(silence_s=7))

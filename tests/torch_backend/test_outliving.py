@@ -32,6 +32,10 @@ def test_groups_take_their_priorities_from_any_options(bed):
     launch(bed, "priorities")
 
 
+def test_groups_take_their_timeouts_from_their_options_or_their_parent(bed):
+    launch(bed, "timeouts")
+
+
 def test_a_group_shrinks_by_the_ranks_that_an_error_names(bed):
     launch(bed, "shrink")
 

@@ -141,7 +141,7 @@ def test_a_host_that_is_lost_during_anothers_restart_is_named_in_the_fields(faul
         assert stage.results(programs[:3]) == [(True, (3,), ("h3",))] * 3
 
 
-needs_python = still_open("its rank must sum between the two steps", "^it is called late")
+needs_python = still_open("its rank must sum between the two steps", "^the call failed")
 
 
 @pytest.mark.parametrize("call", ["broadcast", pytest.param("sum in order", marks=needs_python)])
@@ -160,7 +160,8 @@ def test_a_rank_that_has_started_its_call_is_not_late_while_it_holds_pythons_loc
     with staged(3) as stage:
         programs = stage.launch(work, range(3), timeout_s=30)
         results = stage.results(programs)
-        require(set(map(str, results)) != {"late"}, "it is called late")
+        is_slow = [getattr(each, "kind", "") in ("slow", "aborted") for each in results]
+        require(not all(is_slow), "the call failed")
         assert results == [True] * 3
 
 
