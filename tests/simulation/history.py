@@ -139,6 +139,7 @@ def run_history(
     experts: bool = False,
     can_reform: bool = True,
     gateways: bool = False,
+    timeout_s: float | None = None,
 ) -> str:
     """How it ended. Raises Violation if a promise breaks. Storms stop at `calm_s`."""
     random = Random(seed)
@@ -159,6 +160,8 @@ def run_history(
     job = partial(TokenJob if experts else Job, packs=True)(
         network, STEPS, shape, dtype, skew_s=random.choice([0, 0.01, 0.5]), can_reform=can_reform
     )
+    if timeout_s:
+        job.allow(timeout_s)
     kinds = random.sample(HARMLESS, random.choice([1, 2, 3]))
     kinds += random.sample(FATAL, random.choice([0, 0, 1, 2]))
     kinds += ["relay"] * gateways
@@ -182,11 +185,11 @@ def run_history(
         network.close()
     story = f"seed {seed}, {workload.collective}, faults {kinds}"
     require(not job.running, f"a rank hangs: {story}")
-    outlasted = any(client.failure.startswith("too slow: after") for client in job.clients)
+    outlasted = any("did not end within" in client.failure for client in job.clients)
     if outlasted and (network.corruption or network.resets) and calm_s == inf:
         # A connection that breaks every few frames has a ceiling on its rate, and a step that
         # needs more must fail at its limit. The same history must be clean if the storm ends.
-        run_history(seed, STORM_S, experts, can_reform, gateways)
+        run_history(seed, STORM_S, experts, can_reform, gateways, timeout_s)
         return OUTLASTED
     for client in job.clients:
         if client.failure:

@@ -30,9 +30,14 @@ def test_a_way_round_a_cut_is_found_despite_long_trips_a_storm_or_a_tiny_relay(s
     assert run_history(seed) == "completed"
 
 
-@pytest.mark.parametrize("seed", [557, 1096, 1298, 2805])
+@pytest.mark.parametrize("seed", [557, 1298, 2805])
 def test_lost_frames_in_the_windows_do_not_hold_back_a_way_round_a_dead_relay(seed):
     assert run_history(seed, gateways=True) == "completed"
+
+
+@also_at_the_default
+def test_nor_do_they_in_a_storm_that_makes_a_step_take_35_s():
+    assert run_history(1096, gateways=True, timeout_s=60) == "completed"
 
 
 def islands(relay_buffer_bytes):

@@ -9,6 +9,7 @@ from timeweave.model.cause import MOST_NAMED, Cause
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.messages import Verdict
 from timeweave.protocol.calls import Roster, abridge
+from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.peers import Peer
 from timeweave.protocol.liveness.trouble import SILENT, SLOW, Trouble
 from timeweave.remote.rendezvous import name_ranks
@@ -54,6 +55,8 @@ def too_long(planned_s: float, timeout_s: float) -> Verdict:
 
 def is_surely_silent(now: float, peer: Peer, arrived_s: float) -> bool:
     """As a call runs out of time. `arrived_s` is when anything last came from it, however old."""
+    if peer.last_queued_s > limits.QUEUED_S:  # a full queue can drop all that it sends for long
+        return now > arrived_s + timing.TOO_OLD_S
     silence_s = limits.BLAMED_SILENCE_S + 2 * peer.gap_s + peer.round_trip_s
     return now > arrived_s + min(silence_s, limits.SURE_SILENCE_S)
 

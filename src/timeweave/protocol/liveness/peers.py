@@ -111,6 +111,11 @@ class Peer:
         return Reply(search.trip.way_back, search.spare.way_back, self.round_trip_s, gap_s)
 
     @property
+    def last_queued_s(self) -> float:
+        """The longest that its latest messages were under way, there and back."""
+        return max(self._delays_s)
+
+    @property
     def queued_s(self) -> float:
         """For how long messages are under way, there and back. A silent peer may be paused."""
         is_heard = self._now() < self.arrived_s + timing.WARN_S
