@@ -166,8 +166,8 @@ def any_call_that_counts_commits(monkeypatch):
 
 
 def a_replacements_arrays_count(monkeypatch):
-    def begin(self, group, state, *arguments, real=loop.Loop.__init__):
-        real(self, group, state, *arguments)
+    def begin(self, group, state, *arguments, real=loop.Loop.__init__, **keywords):
+        real(self, group, state, *arguments, **keywords)
         if not group._is_first:
             state.mark(Number(group.generation, 0))
 
@@ -177,7 +177,7 @@ def a_replacements_arrays_count(monkeypatch):
 BUGS = {
     agents_crash_as_steps_commit: never_applied,
     so_they_do_in_a_loop_that_only_shrinks: planting(
-        ledger.Ledger, "settle", lambda self, _: self.fail([], True, True)
+        ledger.Ledger, "settle", lambda self, _: self.fail([], True, True, True)
     ),
     a_background_call_counts_and_the_next_does_not: any_call_that_counts_commits,
     so_it_does_in_a_loop_that_only_shrinks: first_open_call_is_taken_for_raised,
