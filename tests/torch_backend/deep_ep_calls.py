@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import pytest
 import torch
 import torch.distributed as dist
+import torch.distributed._functional_collectives as functional
 
 import timeweave.deep_ep
 
@@ -168,7 +169,7 @@ def check_that_a_bias_is_read_only_once_another_group_has_summed_it(is_async):
         dist.all_reduce(shared, group=other)
         event.current_stream_wait()
         return
-    dist.all_reduce(shared, group=other, async_op=True)
+    shared = functional.all_reduce(shared, "sum", other)
     sums = ended(buffer.combine(rows, handle, bias=shared[b.own], async_finish=is_async))[0]
     same(sums, x * b.in_rank.sum(dim=1, keepdim=True) + size)
 
