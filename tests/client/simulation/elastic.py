@@ -177,21 +177,24 @@ class Model(Freezable):
 
 
 class Shrinking(Model):
-    """The manual's loop for a program that only shrinks."""
+    """A loop that only shrinks. Even ids sum in place, and odd ones ask `counted`."""
 
     def _main(self) -> None:
         self.group = group = timeweave.connect(**self.where)
         self._kept_gather = group.start.all_gather
         while True:
-            total = None
+            total, is_in_place = None, self.id % 2 == 0
             try:
-                total = self.gradient()
-                group.all_reduce(total, total)
+                gradient = self.gradient()
+                total = gradient if is_in_place else np.zeros_like(gradient)
+                group.all_reduce(total, gradient)
             except timeweave.CollectiveError as error:
-                group.reform()
-                if total is None or error.result is None:
+                outcome = group.reform()
+                counts = error.result is not None if is_in_place else outcome.counted
+                if not counts or total is None:
                     continue
-                total[:] = error.result
+                if is_in_place:
+                    total[:] = error.result
             self.apply(None, total)
 
 

@@ -112,6 +112,13 @@ def a_launch_starts_again_and_then_reforms():
         require(job.ranks[0].group.generation > generation, "it has not reformed")
 
 
+def no_call_in_doubt_counts(monkeypatch):
+    def settle(self, _, real=ledger.Ledger.settle):
+        real(self, self.returned)
+
+    monkeypatch.setattr(ledger.Ledger, "settle", settle)
+
+
 def first_open_call_is_taken_for_raised(monkeypatch):
     def fail(self, calls, *arguments, real=ledger.Ledger.fail):
         real(self, calls, *arguments)
@@ -176,9 +183,7 @@ def a_replacements_arrays_count(monkeypatch):
 
 BUGS = {
     agents_crash_as_steps_commit: never_applied,
-    so_they_do_in_a_loop_that_only_shrinks: planting(
-        ledger.Ledger, "settle", lambda self, _: self.fail([], True, True, True)
-    ),
+    so_they_do_in_a_loop_that_only_shrinks: no_call_in_doubt_counts,
     a_background_call_counts_and_the_next_does_not: any_call_that_counts_commits,
     so_it_does_in_a_loop_that_only_shrinks: first_open_call_is_taken_for_raised,
     a_kept_start_is_used_after_a_reform: calls_stay_in_their_generation,
