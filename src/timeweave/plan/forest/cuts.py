@@ -33,7 +33,7 @@ def divisions(workload: Workload) -> list[np.ndarray]:
 def tightest_cut(
     workloads: Sequence[Workload],
     parts: Sequence[np.ndarray],
-    copies: Sequence[int] | None = None,
+    copies: Sequence[float] | None = None,
     load: np.ndarray | None = None,
 ) -> Cut:
     """The links out of, or into, the part that needs longest. The workloads share their rates.

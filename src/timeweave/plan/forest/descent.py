@@ -24,7 +24,8 @@ class Descent:
             is_dear = search.is_warm or search.is_wide
             self._goal = tuning.DEAR_GOAL if is_dear else tuning.SHALLOW_GOAL
         self._cool, self._first_work = tuning.COOL, search.lanes.work
-        self._most_work = np.clip(tuning.WORK_A_SEND * search.least_sends, *tuning.MOST_WORK)
+        self._most_work = float(np.clip(tuning.WORK_A_SEND * search.least_sends, *tuning.MOST_WORK))
+        self._most_work *= 1 if search.shape.is_free else tuning.SHALLOW_WORK
         self._links = len(search.calls) * len(search.rate)
         self.best, self.time_s, self.finish_s = search.strands, np.inf, np.inf
 
@@ -36,7 +37,7 @@ class Descent:
         if search.is_warm:  # each route that a running group changes is a connection to open
             self.finish_s /= tuning.WORTH_A_CHANGE
         self._sharpen()
-        for turn in range(tuning.ROUNDS if search.shape.is_free else tuning.SHALLOW_ROUNDS):
+        for turn in range(tuning.ROUNDS if search.shape.is_free else 1):
             if self._is_done():
                 self._keep()
                 break
@@ -46,7 +47,7 @@ class Descent:
                 self._mix()
             price, soft_s = search.mean_price.copy(), search.usual_s
             self._polish()
-            if not self._is_done() and soft_s > self._proof.aim_s * (1 + self._goal) / 2:
+            if not self._is_done() and soft_s > self._aim_s * (1 + self._goal) / 2:
                 enough_s = search.time_s / self._goal
                 self._proof.try_fills(search.fill / search.fill.max(), enough_s)
                 self._proof.try_prices(price, enough_s, tuning.PRICE_STEPS * bool(turn))
@@ -59,14 +60,18 @@ class Descent:
             self._allow(turn + 1)
         return self.best
 
+    @property
+    def _aim_s(self) -> float:
+        return max(self._proof.aim_s, self._search.shape.least_s)
+
     def _sharpen(self) -> None:
         search, proof, sharpness = self._search, self._proof, tuning.FIRST_SHARPNESS
         while sharpness < tuning.MIXING_SHARPNESS and not self._is_done():
             before_s = search.usual_s
             self._step(sharpness)
-            gain = abs(1 - search.usual_s / before_s) * (search.usual_s > proof.aim_s)
+            gain = abs(1 - search.usual_s / before_s) * (search.usual_s > self._aim_s)
             if gain < tuning.SETTLED / sharpness:
-                if search.usual_s > tuning.DOUBTED * proof.aim_s:
+                if search.usual_s > tuning.DOUBTED * self._aim_s:
                     proof.try_prices(search.mean_price, search.usual_s / tuning.DOUBTED)
                     self._allow(0)
                 sharpness *= tuning.SHARPENING
@@ -92,18 +97,18 @@ class Descent:
 
     def _step(self, sharpness: float) -> None:
         search = self._search
-        search.step(sharpness, self._proof.aim_s, self._cool, self._expired)
+        search.step(sharpness, self._aim_s, self._cool, self._expired)
         found = (
             search.time_s * 1e3,
             search.usual_s * 1e3,
-            self._proof.aim_s * 1e3,
+            self._aim_s * 1e3,
             search.strands.nodes,
             search.lanes.work / 1e6,
         )
         log.debug("%.0f: %.4f ms, usual %.4f aim %.4f, %d nodes, work %.0f", sharpness, *found)
 
     def _allow(self, turn: int) -> None:
-        aim_s = self._proof.aim_s
+        aim_s = self._aim_s
         excess_s = tuning.EXCESS_PART * (self._search.usual_s - aim_s)
         excess_s = excess_s if turn else min(excess_s, tuning.FIRST_FLIGHT_PART * aim_s)
         shape = self._search.shape
@@ -121,7 +126,7 @@ class Descent:
         search = self._search
         spent = (search.lanes.work - self._first_work) / self._most_work
         goal = self._goal + spent**0.5 * max(tuning.LATE_GOAL - self._goal, 0)
-        is_near = min(search.time_s, self.time_s) <= goal * self._proof.aim_s
+        is_near = min(search.time_s, self.time_s) <= goal * self._aim_s
         return is_near or spent > 1 or self._expired()
 
     def _expired(self) -> bool:

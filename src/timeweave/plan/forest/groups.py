@@ -18,7 +18,7 @@ from timeweave.model.share import Amounts, Share
 from timeweave.model.workload import Workload
 from timeweave.plan.forest import tuning
 from timeweave.plan.forest.cuts import tightest_cut
-from timeweave.plan.forest.planner import shallow_flow, thread_pool
+from timeweave.plan.forest.planner import Flow, shallow_flow, thread_pool
 from timeweave.plan.forest.proofs import Proof
 from timeweave.plan.forest.rules import with_rules
 from timeweave.plan.forest.search import NeedsRelay
@@ -72,11 +72,11 @@ def _plan(
     while True:
         flow = shallow_flow(calls, proof, options, threads)
         whole_s = flow.time_s()
-        over = [
-            it.later > 0 and _overfills(it.schedule(whole_s), it.call.rooms) for it in flow.sends
-        ]
-        if not any(over):
+        flow = Flow.of([_fitted(sends, whole_s) for sends in flow.sends], load)
+        whole_s = flow.time_s()
+        if not any(over := [_overfills(sends, whole_s) for sends in flow.sends]):
             break
+        options.say(f"{sum(over)} groups send their sums straight, for want of relay buffers")
         calls = [call.sent_straight() if it else call for call, it in zip(calls, over, strict=True)]
     loads = {kind: kept.get(kind, nothing).copy() for kind in {group.kind for group in groups}}
     for group, sends in zip(groups, flow.sends, strict=True):
@@ -106,8 +106,17 @@ def _held_by(schedule: Schedule) -> np.ndarray:
     return schedule.workload.topology.relay_buffer[list(schedule.workload.hosts)]
 
 
-def _overfills(schedule: Schedule, rooms: np.ndarray | None) -> bool:
-    return rooms is not None and bool((_held_by(schedule) > rooms).any())
+def _overfills(sends: Sends, time_s: float) -> bool:
+    is_summed = sends.later and sends.workload.collective == "reduce-scatter"
+    return bool(is_summed and (_held_by(sends.schedule(time_s)) > sends.call.rooms).any())
+
+
+def _fitted(sends: Sends, time_s: float) -> Sends:
+    """With smaller pieces if its sums overfill a relay, for as long as those are whole frames."""
+    most = min(sends.size.mean() / tuning.PIECE_BYTES[0], tuning.CRAMPED_REPEATS)
+    while 2 * sends.repeats <= most and _overfills(sends, time_s):
+        sends = sends.repeated(2 * sends.repeats)
+    return sends
 
 
 def _on_its_share(
@@ -120,9 +129,10 @@ def _on_its_share(
     call, (links, own), room = sends.workload, sends.load, group.rooms
     topology, hosts = call.topology, np.array(call.hosts)
     rates = Amounts(links, topology.rate[links] * (own * group.copies / load[links]))
-    schedule = sends.schedule(time_s := float((own / rates.values).max()))
-    while time_s < whole_s and _overfills(schedule, room):
-        schedule = sends.schedule(time_s := min(tuning.ROOM_SLOWING * time_s, whole_s))
+    time_s = float((own / rates.values).max())
+    while time_s < whole_s and _overfills(sends, time_s):
+        time_s = min(tuning.ROOM_SLOWING * time_s, whole_s)
+    schedule = sends.schedule(time_s)
     holds = _held_by(schedule).any() or len(set(call.domains)) < len(hosts)
     taken = np.argsort(hosts)[: len(hosts) * holds]
     rooms = Amounts(hosts[taken], room[taken])

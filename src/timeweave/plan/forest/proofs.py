@@ -64,16 +64,17 @@ class Proof:
         whole = [
             rate > 0 for rate in rates if (rate * fill).sum() > tuning.NEARLY_FULL * rate.sum()
         ]
-        self._try((links * 1.0 for links in (*whole, fill > tuning.FULL)), enough_s)
+        self.try_each((links * 1.0 for links in (*whole, fill > tuning.FULL)), enough_s)
 
     def try_prices(self, price: np.ndarray, enough_s: float, steps: Sequence[int] = ()) -> None:
         """A flow's own prices, rounded to 0 or 1 and then to these steps, to remove their noise."""
         order, worth = np.argsort(price, kind="stable"), price * self._shared.rate
         usual = price[order[np.searchsorted(worth[order].cumsum(), worth.sum() / 2)]]
-        self._try(((price > part * usual) * 1.0 for part in tuning.PRICED_FROM), enough_s)
-        self._try((np.rint(price / usual * count) for count in steps), enough_s)
+        self.try_each(((price > part * usual) * 1.0 for part in tuning.PRICED_FROM), enough_s)
+        self.try_each((np.rint(price / usual * count) for count in steps), enough_s)
 
-    def _try(self, prices: Iterable[np.ndarray], enough_s: float) -> None:
+    def try_each(self, prices: Iterable[np.ndarray], enough_s: float) -> None:
+        """Keep the best of these certificates. It stops once the bound is `enough_s`."""
         for price in prices:
             if self.bound_s >= enough_s or self._options.expired():
                 return

@@ -10,7 +10,7 @@ import numpy as np
 
 from timeweave.model.topology import PS_PER_S, Topology
 from timeweave.plan.forest import tuning
-from timeweave.plan.forest.cuts import crossing_bytes, cut_times_s, time_with_envoys_s
+from timeweave.plan.forest.cuts import crossing_bytes, cut_times_s, tightest_cut, time_with_envoys_s
 from timeweave.plan.forest.cutting import repeats_of
 from timeweave.plan.forest.proofs import Proof
 from timeweave.plan.forest.strands import Call
@@ -22,21 +22,33 @@ class Shape(NamedTuple):
     most_hops: int
     has_deputies: bool = False
     is_free: bool = False  # any host may relay, and pieces may be of a few bytes
+    least_s: float = 0.0  # about what the cuts need for such trees, if that is known
+
+    def hops_of(self, call: Call, parts: Sequence[np.ndarray]) -> int:
+        """A call that has no use for envoys stays direct, and so loses no time to its pipeline."""
+        hosts = list(call.workload.hosts)
+        if self.is_free:
+            return self.most_hops
+        if call.workload.collective == "all-to-all":
+            return 1
+        if self.has_deputies:
+            return self.most_hops
+        return 1 + sum(_splits(parts[level], hosts) for level in self.envoys)
 
 
 def free_shape(calls: Sequence[Call], proof: Proof, options: Options) -> Shape:
     """Envoys in the racks and in the widest parts, unless their latency would matter."""
     if 2 * _hop_s(calls[0].workload.topology) < tuning.FLIGHT_PART * proof.aim_s:
         return Shape(thrifty_envoys(calls, proof), tuning.FIRST_HOPS, True, True)
-    envoys = _fastest_envoys(calls, proof, options, [0.0] * len(calls), 1.0)
+    envoys, _ = _fastest_envoys(calls, proof, options, [0.0] * len(calls), 1.0)
     return Shape(envoys, tuning.FIRST_HOPS, True, True)
 
 
 def shallow_shape(calls: Sequence[Call], proof: Proof, options: Options) -> Shape:
     """The fewest envoys that the cuts around racks and pods call for."""
     losses = [1 / repeats_of(call.workload, options, False) for call in calls]
-    envoys = _fastest_envoys(calls, proof, options, losses, deeper_gain(options))
-    return Shape(envoys, 1 + len(envoys))
+    envoys, least_s = _fastest_envoys(calls, proof, options, losses, deeper_gain(options))
+    return Shape(envoys, 1 + len(envoys), least_s=least_s)
 
 
 def thrifty_envoys(calls: Sequence[Call], proof: Proof) -> tuple[int, ...]:
@@ -66,34 +78,41 @@ def far_latency_ps(topology: Topology) -> float:
 
 def _fastest_envoys(
     calls: Sequence[Call], proof: Proof, options: Options, losses: Sequence[float], gain: float
-) -> tuple[int, ...]:
-    """Each further hop of a shard's tree loses a part `losses[call]` of its time."""
+) -> tuple[tuple[int, ...], float]:
+    """And their time. Each further hop of a tree loses a part `losses[call]` of its time."""
     workloads, topology = [call.workload for call in calls], calls[0].workload.topology
-    levels, best_s = _useful_levels(calls, proof), np.inf
+    levels, best_s, least_s = _useful_levels(calls, proof), np.inf, 0.0
     far = {it for it in levels if options.streamed and _joins_sites(topology, proof.parts[it])}
     chosen: tuple[int, ...] = ()
     for count in range(min(3, options.epochs or 3, len(levels) + 1) * bool(levels)):
-        weights = [
-            call.copies * (1 + count * loss * (call.workload.collective != "all-to-all"))
-            for call, loss in zip(calls, losses, strict=True)
-        ]
         for envoys in combinations(levels, count):
-            time_s = time_with_envoys_s(workloads, proof.parts, weights, proof.load, envoys)
-            time_s = max(time_s, proof.aim_s) + count * _hop_s(topology)
+            shape = Shape(envoys, 1 + count)
+            weights = [
+                call.copies * (1 + loss * (shape.hops_of(call, proof.parts) - 1))
+                for call, loss in zip(calls, losses, strict=True)
+            ]
+            cuts_s = time_with_envoys_s(workloads, proof.parts, weights, proof.load, envoys)
+            time_s = max(cuts_s, proof.aim_s) + count * _hop_s(topology)
             time_s /= gain * tuning.WORTH_SPARING if far.intersection(envoys) else 1
             if time_s * (gain if count > len(chosen) else 1) < best_s:
                 chosen, best_s = envoys, time_s
-    return chosen
+                least_s = max(
+                    cuts_s * (not count),
+                    tightest_cut(workloads, proof.parts, weights, proof.load).time_s,
+                )
+    return chosen, least_s
 
 
 def _useful_levels(calls: Sequence[Call], proof: Proof) -> list[int]:
-    """The divisions that split some shard's hosts, and leave some together. The widest is first."""
+    """The divisions that split some shard's hosts. The widest is first."""
     groups = [list(it.workload.hosts) for it in calls if it.workload.collective != "all-to-all"]
-    return [
-        level
-        for level in range(len(proof.parts) - 1, 0, -1)
-        if any(1 < len(set(proof.parts[level][own].tolist())) < len(own) for own in groups)
-    ]
+    levels = range(len(proof.parts) - 1, 0, -1)
+    return [it for it in levels if any(_splits(proof.parts[it], hosts) for hosts in groups)]
+
+
+def _splits(part: np.ndarray, hosts: list[int]) -> bool:
+    """Whether it parts some of these hosts, and leaves some together."""
+    return 1 < len(set(part[hosts].tolist())) < len(hosts)
 
 
 def _joins_sites(topology: Topology, part: np.ndarray) -> bool:

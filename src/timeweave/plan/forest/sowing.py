@@ -10,6 +10,7 @@ from timeweave.model.schedule import Schedule
 from timeweave.plan.build import route_ends
 from timeweave.plan.forest import binding, tuning
 from timeweave.plan.forest.cutting import cutting_of, is_wide, repeats_of
+from timeweave.plan.forest.proofs import Proof
 from timeweave.plan.forest.sends import METHOD
 from timeweave.plan.forest.shapes import Shape
 from timeweave.plan.forest.strands import Call, Seedlings, Strands
@@ -21,21 +22,24 @@ def sown(
     calls: Sequence[Call],
     shape: Shape,
     options: Options,
-    aim_s: float,
+    proof: Proof,
     place: np.ndarray,
     width: int,
 ) -> Strands:
     """All the calls' strands, not yet planted. In the hosts' `place`, neighbours are together."""
+    aim_s = proof.aim_s
     topology, rate = calls[0].workload.topology, calls[0].workload.rate
     thin_rate, hops = (
         float(np.quantile(rate[rate > 0], 0.25)),
-        [_most_hops(it, shape) for it in calls],
+        [_most_hops(it, shape, proof) for it in calls],
     )
     cuttings = []
     for (workload, *_), most in zip(calls, hops, strict=True):
         repeats = repeats_of(workload, options, shape.is_free) if most > 1 else 1
         cuttings.append(cutting_of(workload, options, repeats, shape.is_free, thin_rate, aim_s))
-    strands = Strands(calls, cuttings, width)
+    # A shallow tree's few repeats make it lose a good part of its time to filling and draining.
+    filling = [(most - 1) / it.repeats for most, it in zip(hops, cuttings, strict=True)]
+    strands = Strands(calls, cuttings, 1 + np.array(filling) * (not shape.is_free), width)
     ports = np.bincount(topology.tail[rate > 0], minlength=len(topology.hosts))
     for number, (workload, copies, _, previous) in enumerate(calls):
         first, (start, stop) = strands.count, strands.streams.first[number : number + 2]
@@ -60,13 +64,13 @@ def sown(
     return strands
 
 
-def _most_hops(call: Call, shape: Shape) -> int:
-    if call.workload.collective == "all-to-all" and not shape.is_free:
-        return 1
-    was_deep = (
-        call.previous and call.previous.method == METHOD and call.previous.send_start_ps.any()
-    )
-    return max(shape.most_hops, tuning.SHALLOW_HOPS * bool(was_deep))
+def _most_hops(call: Call, shape: Shape, proof: Proof) -> int:
+    """A running call's trees may stay as deep as they are."""
+    before, hops = call.previous, shape.hops_of(call, proof.parts)
+    if before and before.method == METHOD and call.workload.collective != "all-to-all":
+        period_ps = before.send_end_ps[0] - before.send_start_ps[0]
+        return max(hops, min(1 + int(before.send_start_ps.max() // period_ps), tuning.SHALLOW_HOPS))
+    return hops
 
 
 def _evenly(grains: np.ndarray, parts: np.ndarray) -> tuple[np.ndarray, ...]:

@@ -69,10 +69,13 @@ class Seedlings(NamedTuple):
 class Strands:
     """New strands and nodes go at the end, so the work of a change follows its size."""
 
-    def __init__(self, calls: Sequence[Call], cuttings: Sequence[Cutting], width: int) -> None:
+    def __init__(
+        self, calls: Sequence[Call], cuttings: Sequence[Cutting], weights: np.ndarray, width: int
+    ) -> None:
+        """A call's bytes count for its `weights` on the links, and for each of its copies."""
         self.calls, self.streams, self.width = calls, Streams.of(calls, cuttings), width
         self.repeats = np.array([cutting.repeats for cutting in cuttings])
-        self._copies = np.array([call.copies for call in calls], float)
+        self._weights = weights * [call.copies for call in calls]
         self.count = self.nodes = 0
         self._records = np.zeros(0, binding.STRAND)
         self.host, self.parent = np.zeros((2, 0), np.int32)
@@ -117,7 +120,9 @@ class Strands:
         records["first_grain"][halves] += kept
         records["grains"][halves] -= kept
         records["grains"][chosen] = kept
-        self._weigh(np.append(chosen, halves))
+        whole = records["bytes"][chosen]
+        self._weigh(chosen)
+        records["bytes"][halves] = whole - records["bytes"][chosen]
 
     def widen(self, chosen: np.ndarray, nodes: np.ndarray) -> None:
         """Give these strands that many nodes, of which the new ones are empty seats."""
@@ -141,7 +146,7 @@ class Strands:
         )
         whole = self.streams.size[stream], self.repeats[call], self.streams.grains[stream]
         start, stop = offsets_at(first, *whole), offsets_at(first + records["grains"], *whole)
-        self._records["bytes"][chosen] = (stop - start) * self._copies[call]
+        self._records["bytes"][chosen] = np.rint((stop - start) * self._weights[call])
 
     def _duplicate(self, chosen: np.ndarray, nodes: np.ndarray) -> np.ndarray:
         old, added = self._records[chosen], self._reserve(nodes)

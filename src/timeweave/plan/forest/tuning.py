@@ -7,7 +7,7 @@ SHALLOW_GOAL, DEAR_GOAL = 1.002, 1.01  # the second is for a wide call, or for r
 SMALL_SENDS = 20_000  # a job that needs no more is searched in under a second
 WORK_A_SEND, MOST_WORK = 1500, (60_000_000, 400_000_000)  # for each that is needed; and its limits
 HURRIED_WORK = 1_000_000  # which is done even after a deadline
-ROUNDS, SHALLOW_ROUNDS = 6, 2
+ROUNDS, SHALLOW_WORK = 6, 0.25  # shallow trees get one round, and this part of the work
 STALLED = 0.999  # a round that does not end below this part of the best time is the last
 
 # A link's price grows by e for each 1 / sharpness of the time. Soft prices spread the load in few
@@ -17,7 +17,7 @@ FIRST_SHARPNESS, SHARPENING, MIXING_SHARPNESS = 16.0, 1.6, 64.0
 POLISHING = 64.0, 110.0, 200.0, 400.0
 SETTLED = 0.12  # prices are sharpened after a pass that gains less than this over the sharpness
 MIXING_PASSES = 12  # of each later round
-LEVELLING = 16.0, 32.0, 64.0  # of the passes that spare no link
+LEVELLING = 16.0, 48.0  # of the passes that spare no link
 HOT_EXPONENT = 4.0  # a link is left alone if its price is this many powers of e below the top's,
 COOL, COOLING = 0.99, 0.03  # or if it is under this part of the bound, which each round lowers
 CHANCES = 0.5, 5.0  # of a visit: where only peaks are left, and where everything is too full
@@ -53,6 +53,7 @@ EXPORT_LOSS = 0.01  # and fewer, at up to this loss, if its flat export would be
 # host's ports send in the time of one message, within these limits.
 SHALLOW_HOPS, SHALLOW_REPEATS, DEEPER_GAIN = 3, 128, 1.002
 AGENTS_REPEATS, AGENTS_DEEPER_GAIN = 32, 1.15
+CRAMPED_REPEATS = 256  # for sums that would otherwise overfill a relay
 PIECE_BYTES = 16 << 10, 128 << 10
 AGENTS_GRAINS = 2, 16  # of a shard that repeats: the least, and the most
 # A link with so many times the usual latency joins two sites, and each loss on it costs agents a
