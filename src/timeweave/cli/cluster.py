@@ -103,7 +103,7 @@ def _release(name: str) -> str:
 @on_service(10.0)
 def status(service: Service) -> None:
     """Show controllers, hosts, links, late ranks, jobs, versions and the planning queue."""
-    now: admin.Status = service.call("GET", "/v1/status", into=admin.Status)
+    now: admin.Status = service.call("GET", "/v1/status?bounds", into=admin.Status)
     healths, lines = [], []
     for index, address in enumerate(service.state.controllers):
         try:

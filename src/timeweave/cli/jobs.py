@@ -56,7 +56,18 @@ def jobs_table(jobs: Sequence[admin.JobInfo], alone: bool = False) -> str:
             rows.append([*owner, *what, *map(milliseconds, times), notes])
     headings = ["job", "weight", "share", "groups", "collective", "size", "ranks", "hosts"]
     headings += ["version", "planned ms", "bound ms", *["alone ms"] * alone, ""]
-    return table(headings, rows) if rows else "no jobs"
+    standings = [_standing(job) for job in jobs if job.links_s]
+    return "\n".join([table(headings, rows), *standings]) if rows else "no jobs"
+
+
+def _standing(job: admin.JobInfo) -> str:
+    assert job.links_s and job.links_bound_s
+    fallbacks = sum(plan.fallback for plan in job.plans)
+    return (
+        f"{job.name}: its fullest link needs {milliseconds(job.links_s)} ms, "
+        f"{job.links_s / job.links_bound_s:.3f} times the links' bound of "
+        f"{milliseconds(job.links_bound_s)} ms"
+    ) + f"; {fallbacks} of its schedules are fallbacks" * bool(fallbacks)
 
 
 @click.group()

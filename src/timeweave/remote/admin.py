@@ -111,6 +111,10 @@ class JobInfo(msgspec.Struct):
     previous_revision: int = 0  # that a rollback would return it to; 0 if none
     returned_to: int = 0  # the revision that its present one is a rollback to
     replanned: str = ""  # why that rollback could not use the earlier schedules
+    # For how long one call of every group keeps its fullest link busy, and the least that the links
+    # allow. Only from GET /v1/jobs/{name}/bounds and GET /v1/status?bounds.
+    links_s: float | None = None
+    links_bound_s: float | None = None
 
 
 class CallInfo(msgspec.Struct):

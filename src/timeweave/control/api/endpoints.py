@@ -31,6 +31,7 @@ from timeweave.remote.credentials import named_in
 MAX_BODY_BYTES = 4 << 20
 PROMPT_BODY_BYTES = 64 << 10  # it comes with its headers, unless something has held it up
 CHANGE: ContextVar[Change] = ContextVar("change")  # while a changing request is being handled
+STATUS_BOUNDS_S = 3.0  # for which a status waits for its jobs' bounds
 
 T = TypeVar("T")
 Handler = Callable[[Leader, web.Request], Awaitable[object]]
@@ -345,4 +346,7 @@ async def get_schedule(leader: Leader, request: web.Request) -> object:
 
 @endpoint("GET", "/v1/status", for_launches=True)
 async def get_status(leader: Leader, request: web.Request) -> object:
-    return leader.status()
+    status = leader.status()
+    if "bounds" in request.query:
+        await leader.jobs.appraisals.add_to(status.jobs, STATUS_BOUNDS_S)
+    return status

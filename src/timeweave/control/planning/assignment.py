@@ -53,6 +53,7 @@ class ActiveJob:
     rebalanced: tuple[int, float] | None = None  # when its shares were last found too large
     rooms: Rooms = field(default_factory=Rooms)
     held: dict[Demand, str] = field(default_factory=dict)  # the plans of its record's answer
+    copies: dict[Demand, int] = field(default_factory=dict)  # as its submit gave them
     pins: dict[Demand, Pin] = field(default_factory=dict)
 
 
@@ -160,11 +161,15 @@ class Assignments:
         return bool(self._to_review)
 
     def _sum_shares(self, name: str) -> None:
-        """Once a job has settled, its flow gets a second look if its shares do not fit."""
+        """Once a job has settled, its flow gets a second look if its shares or weights are off."""
         job, cluster, plans = self.active.get(name), self._cluster, self._catalog.plans
         if job and any(it.joint and it.priority is not None for it in job.needs.values()):
             return
         self._to_sum.remove(name)
+        for need in job.needs.values() if job else ():
+            if need.plan and need.has_joint_plan and need.copies > need.weighed_copies > 0:
+                plans[need.plan.key] = replace(plans[need.plan.key], rough=True)
+                need.weighed_copies = need.copies
         if job and job.rebalanced != (era := (self._epoch, self.reshared_s)):
             part = cluster.factors * self.division.job_shares(name) / cluster.settings.slowdown
             for plan in overdrawn(job.needs.values(), cluster.topology.rate * part):
@@ -215,11 +220,15 @@ class Assignments:
 
     def joint_bases(self, needs: list[Need]) -> dict[Need, Basis]:
         """One flow passes through no outsider, so all of its calls can have the same factors."""
-        cluster, shares = self._cluster, self.division.job_shares(needs[0].job)
-        hosts = cluster.topology.names[: len(cluster.topology.hosts)]
-        factors = cluster.factors_for(replace(needs[0].demand, hosts=tuple(hosts)))
-        basis = Basis(cluster.file, pack_by_link(factors), pack_by_link(shares))
+        basis = self.flow_basis(needs[0].demand, self.division.job_shares(needs[0].job))
         return {it: replace(basis, no_relay=self.reaches.of(it.demand).spared) for it in needs}
+
+    def flow_basis(self, demand: Demand, shares: np.ndarray) -> Basis:
+        """For any calls that have this demand's limits, whichever hosts they are on."""
+        cluster = self._cluster
+        hosts = cluster.topology.names[: len(cluster.topology.hosts)]
+        factors = cluster.factors_for(replace(demand, hosts=tuple(hosts)))
+        return Basis(cluster.file, pack_by_link(factors), pack_by_link(shares))
 
     def alone(self, demand: Demand) -> Conditions:
         return self._conditions(demand, np.ones(len(self._cluster.factors)), False)
@@ -327,6 +336,8 @@ class Assignments:
         plans = self._catalog.plans
         job.held = {plans[key].demand: key for key in (record.answer.plans if record else ())}
         job.pins = {plans[pin.plan].demand: pin for pin in (record.pins if record else ())}
+        asked = self._catalog.wanted(name) or (record and self._catalog.company_of(record.answer))
+        job.copies = dict(zip(asked.demands, asked.copies, strict=False)) if asked else {}
         job.record, job.submitted, self._moved[name] = record, submitted, None
         self.job_changed.notify(name)
 
@@ -412,6 +423,7 @@ class Assignments:
         if had and not (requested and need.plan):  # a request's choices are stored with its answer
             need.plan = catalog.plans[had]
         need.joint = self._is_joint(need)
+        self._count_copies(need)
         if holds_sums(demand):
             self._count_groups(need)
         now = self.conditions(need)
@@ -438,6 +450,16 @@ class Assignments:
                 self._to_sum.add(name)
             for group in need.groups:
                 self._reissue(group)
+
+    def _count_copies(self, need: Need) -> None:
+        """Running groups call at the same time only as far as they can have ranks of their own."""
+        job, demand, topology = self.active[need.job], need.demand, self._cluster.topology
+        running = len({self.served[it].group.membership.group for it in need.groups})
+        if running > 1 and (host := topology.index.get(demand.hosts[0], -1)) >= 0:
+            running = min(running, topology.hosts[host].ranks // demand.ranks[0])
+        need.copies = max(job.copies.get(demand, 1), running)
+        if need.has_joint_plan and need.copies > need.weighed_copies > 0:
+            self._to_sum.add(need.job)
 
     def _count_groups(self, need: Need) -> None:
         job, buffers = self.active[need.job], self._cluster.topology.relay_buffer

@@ -13,8 +13,8 @@ from timeweave.control.state.records import Demand, Plan
 # A solve of one group takes about a second for every 10,000 links, and each new sibling may cause
 # another. So a job is planned jointly from so many groups, or from so many groups times links.
 JOINT_FROM_GROUPS, JOINT_FROM_GROUP_LINKS, FEWEST_JOINT_GROUPS = 256, 50_000, 4
-MOST_JOINT_HOSTS = 128  # a wider group is solved alone, and holds up no others
-MOST_BATCH_PAIRS = 250_000
+MOST_JOINT_HOSTS = 256  # a wider group is solved alone, and holds up no others
+MOST_BATCH_PAIRS = 2_500_000  # the distinct calls of a job of 4,096 hosts, in under a gigabyte
 # Calls that are smaller by more than this are another flow. Beside the larger ones they would weigh
 # nothing, and so would not be spread at all.
 SIZE_SPAN = 16
@@ -58,14 +58,14 @@ def kind_of(demand: Demand) -> Kind:
 
 
 def loads_of(needs: Iterable[Need], links: int) -> dict[Kind, np.ndarray]:
-    """The bytes that these needs' plans put on each link."""
+    """The bytes that these needs' plans put on each link, if they are parts of a flow."""
     loads: dict[Kind, np.ndarray] = {}
     for need in needs:
         if need.plan and need.valid:
             if (kind := kind_of(need.demand)) not in loads:
                 loads[kind] = np.zeros(links)
             used, link_bytes = need.plan.facts.link_bytes
-            loads[kind][used] += link_bytes
+            loads[kind][used] += link_bytes * need.copies
     return loads
 
 

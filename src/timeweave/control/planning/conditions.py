@@ -26,6 +26,7 @@ from timeweave.model.topology import Topology
 RATE_GAIN = 1.02  # measurements wander by about this much
 SHARE_GAIN = 1.05  # shares are a forecast: the coordinator divides the links as steps run
 ROUGH_RATIO = 1.02  # a plan that is further than this from its bound might be bettered
+FALLBACK_RATIO = 1.1  # one that was cut short further than this from its bound is labelled
 
 
 class Standing(IntEnum):

@@ -7,6 +7,7 @@ import re
 from collections.abc import Sequence
 from typing import TypeVar
 
+from timeweave.control.planning.appraisals import LIMIT_S, Appraisals
 from timeweave.control.planning.loop import Planning
 from timeweave.control.planning.needs import Need
 from timeweave.control.state.catalog import Catalog
@@ -50,6 +51,7 @@ class Jobs:
     ) -> None:
         self._catalog, self._cluster, self._planning, self._pool = catalog, cluster, planning, pool
         self._assignments, self._groups = planning.assignments, planning.groups
+        self.appraisals = Appraisals(catalog, cluster, planning.assignments, pool)
         self._checks = 0
         self._checking = asyncio.Lock()  # one at a time, so that they never crowd out solves
 
@@ -128,6 +130,7 @@ class Jobs:
             for plan, need in zip(job.plans, self._needs(name), strict=True)
             if not need.joint
         ]
+        await self.appraisals.add_to([job], LIMIT_S)
         for plan, demand, shared, alone in bases:
             plan.bound_alone_s = plan.bound_s = plan.copies * await self._bound(demand, alone)
             if shared != alone:

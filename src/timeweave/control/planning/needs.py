@@ -49,6 +49,8 @@ class Need:
     links: np.ndarray = field(default_factory=lambda: NO_LINKS)  # that it claims or its plan uses
     problem: int = 0  # as `Conditions.problem`
     joint: bool = False  # it is solved in one flow with others of its job
+    copies: int = 1  # the groups that make this call at the same time
+    weighed_copies: int = 0  # those for which its flow was balanced; 0 if that is not known
     declined: int | None = None  # the `problem` for which such a flow could not serve it
     forerunner: Plan | None = None  # of its group's last generation, until it has a plan
     contended: bool = False

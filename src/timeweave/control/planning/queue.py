@@ -199,7 +199,9 @@ class Queue:
             if same and not (stuck and len(same) == 1 and first.desperate):
                 continue
             fellows = self._fellows(first, priority)
-            batch = batch_of(first, (it for it in fellows if not _rests(it, now_s)))
+            if priority in URGENT:  # otherwise a flow's fallbacks are all replaced at once
+                fellows = (it for it in fellows if not _rests(it, now_s))
+            batch = batch_of(first, fellows)
             waits_s = [now_s - need.since_s for need in batch]
             gathered = min(waits_s) >= GATHER_S or max(waits_s) >= MAX_GATHER_S
             if gathered and (settled or _pressing(first, max(waits_s))):

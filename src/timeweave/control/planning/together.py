@@ -59,7 +59,8 @@ class Batch:
             demand = need.demand
             matrix = await catalog.blobs.get(demand.matrix) if demand.matrix else b""
             previous = await file_of(catalog, self._starts[need], self.bases[need])
-            return tasks.Call(demand, matrix, kinds[kind_of(demand)], previous, self.rooms[need])
+            kind, need.weighed_copies = kinds[kind_of(demand)], need.copies
+            return tasks.Call(demand, matrix, kind, previous, self.rooms[need], need.copies)
 
         spared = {host for basis in self.bases.values() for host in basis.no_relay}
         return tasks.Together(

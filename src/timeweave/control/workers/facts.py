@@ -30,7 +30,7 @@ def facts_of(
         min(float(verdict.ratio), sys.float_info.max),  # JSON has no infinity
         int(np.count_nonzero(route_bytes)),
         pack_roughly(link_bytes / np.where(used, topology.rate, 1)),
-        pack_roughly(_prices(schedule) * schedule.workload.rate),
+        pack_roughly(prices_of(schedule) * schedule.workload.rate),
         pack_sparse(buffers * entered * (verdict.relay_peak_bytes > 0 or sums_tokens)),
         pack_sparse(_relays(schedule)),
         rooms=rooms,
@@ -66,7 +66,7 @@ def _relays(schedule: Schedule) -> np.ndarray:
     return relays
 
 
-def _prices(schedule: Schedule) -> np.ndarray:
+def prices_of(schedule: Schedule) -> np.ndarray:
     """The certificate, as a price for each link. A cut puts one price on all that cross it."""
     workload, certificate = schedule.workload, schedule.certificate
     if workload.moves_nothing:

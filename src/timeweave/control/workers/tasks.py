@@ -42,6 +42,7 @@ class Call(msgspec.Struct):
     kind: int  # the calls of one kind are in flight together
     previous: bytes
     rooms: tuple[int, ...]  # of relay buffer, on each of its hosts; empty if it needs none
+    copies: int = 1  # the groups on these very hosts that make it at the same time
 
 
 class Together(msgspec.Struct, tag=True):
@@ -69,6 +70,16 @@ class Bound(msgspec.Struct, tag=True):
     """The answer is a number of seconds."""
 
     problem: Problem
+
+
+class Appraise(msgspec.Struct, tag=True):
+    """Compare a job's schedules with its bound. The answer is Appraisal."""
+
+    topology: bytes
+    slowdown: float
+    basis: Basis
+    calls: list[Call]  # each with its schedule as `previous`, unless its bytes are in `load`
+    load: bytes  # on each link, as float64
 
 
 class Check(msgspec.Struct, tag=True):
@@ -117,6 +128,11 @@ class Drafts(msgspec.Struct):
     rough: bool
 
 
+class Appraisal(msgspec.Struct):
+    links_s: float  # for which the fullest link is busy, with one call of every group
+    bound_s: float  # that no schedules can beat on these links
+
+
 class Checked(msgspec.Struct):
     facts: Facts
     demand: Demand
@@ -135,4 +151,4 @@ class Reply(msgspec.Struct):
     bad_input: bool = False  # the task itself is at fault, so trying again would not help
 
 
-Task = Solve | Together | Vet | Bound | Check | Carry | Cut | Prepare
+Task = Solve | Together | Vet | Bound | Appraise | Check | Carry | Cut | Prepare

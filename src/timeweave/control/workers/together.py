@@ -8,8 +8,9 @@ from dataclasses import replace
 import numpy as np
 from msgspec import structs
 
-from timeweave.control.planning.conditions import ROUGH_RATIO, SHARE_GAIN
+from timeweave.control.planning.conditions import FALLBACK_RATIO, ROUGH_RATIO, SHARE_GAIN
 from timeweave.control.state.demands import workload_of
+from timeweave.control.state.records import Basis
 from timeweave.control.workers import tasks
 from timeweave.control.workers.problems import cluster_topology, workload_for
 from timeweave.model.schedule import Schedule
@@ -19,16 +20,11 @@ from timeweave.model.workload import Workload
 from timeweave.plan.forest.groups import GroupCall, plan_groups
 from timeweave.plan.options import Options
 
-FALLBACK_RATIO = 1.1  # a flow that was cut short further than this from its bound is labelled
-
 
 def solve_together(task: tasks.Together) -> tasks.Drafts:
     options = Options(deadline=time.monotonic() + task.budget_s, streamed=True)
     first = task.calls[0]
-    free = structs.replace(first.demand, message_cost_s=0.0, varying=False)
-    shared = workload_for(
-        tasks.Problem(task.topology, task.slowdown, task.basis, free, first.matrix)
-    )
+    shared = shared_by(task.topology, task.slowdown, task.basis, first)
     calls = {number: _call(call, shared) for number, call in enumerate(task.calls)}
     moving = [number for number, call in calls.items() if not call.workload.moves_nothing]
     kept = {kind: np.frombuffer(load) for kind, load in task.kept.items()}
@@ -45,19 +41,28 @@ def solve_together(task: tasks.Together) -> tasks.Drafts:
     return tasks.Drafts(files, ratio, rough=cut_short and ratio > ROUGH_RATIO)
 
 
-def _call(call: tasks.Call, shared: Workload) -> GroupCall:
+def shared_by(topology: bytes, slowdown: float, basis: Basis, call: tasks.Call) -> Workload:
+    """One call's workload, of which only the links, the relays and their limits matter."""
+    free = structs.replace(call.demand, message_cost_s=0.0, varying=False)
+    return workload_for(tasks.Problem(topology, slowdown, basis, free, call.matrix))
+
+
+def workload_on(shared: Workload, call: tasks.Call) -> Workload:
     unlimited = structs.replace(call.demand, avoid_links=(), no_relay=())
     own = workload_of(unlimited, shared.topology, call.matrix)
-    workload = replace(
+    return replace(
         own,
         varying=own.varying or shared.varying,
         avoid_links=shared.avoid_links,
         no_relay=shared.no_relay,
         message_cost_s=max(own.message_cost_s, shared.message_cost_s),
     )
-    rooms = np.array(call.rooms or [0] * len(own.hosts), np.int64)
+
+
+def _call(call: tasks.Call, shared: Workload) -> GroupCall:
+    rooms = np.array(call.rooms or [0] * len(call.demand.hosts), np.int64)
     previous = decode_schedule(call.previous) if call.previous else None
-    return GroupCall(workload, call.kind, rooms, previous)
+    return GroupCall(workload_on(shared, call), call.kind, rooms, previous, call.copies)
 
 
 def _in_cluster(schedule: Schedule, asked: Workload) -> Schedule:

@@ -16,10 +16,12 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
+from timeweave.control.planning.conditions import FALLBACK_RATIO
 from timeweave.control.planning.sharing import buffer_shares
 from timeweave.control.state.demands import demand_of
 from timeweave.control.state.records import Basis, Demand, Facts, pack_by_link
 from timeweave.control.workers import nursery, tasks
+from timeweave.control.workers.appraisal import appraise
 from timeweave.control.workers.facts import facts_of, joint_facts_of
 from timeweave.control.workers.moving import link_numbers, moved, renumbered
 from timeweave.control.workers.problems import cluster_topology, on_enough, workload_for
@@ -133,7 +135,16 @@ def _plan(
     contest = api.Contest(workload, options)
     if task.hasty and not workload.moves_nothing:
         contest.enter(lambda: drafted(api.plan_on_grid(workload, options)))
-    return contest.best or api.plan(workload, options)
+    schedule, verdict = contest.best or api.plan(workload, options)
+    if options.cut_short.is_set() and _is_far_from_its_bound(schedule, verdict):
+        schedule = replace(schedule, fallback=True)
+    return schedule, verdict
+
+
+def _is_far_from_its_bound(schedule: Schedule, verdict: Verdict) -> bool:
+    """The bound leaves out what messages cost, which no search could win back."""
+    least_s = verdict.bound_s + (len(schedule.workload.hosts) - 1) * schedule.workload.send_cost_s
+    return verdict.finish_s > FALLBACK_RATIO * least_s
 
 
 def check(task: tasks.Check) -> tasks.Checked:
@@ -238,6 +249,8 @@ def perform(task: tasks.Task) -> object:
             return solve_together(task)
         case tasks.Vet():
             return vet(task)
+        case tasks.Appraise():
+            return appraise(task)
         case tasks.Check():
             return check(task)
         case tasks.Carry():
