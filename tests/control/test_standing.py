@@ -74,10 +74,10 @@ def test_twins_weigh_as_many_as_they_are_whether_submitted_or_running(service, m
     assert (job := shown(service)).links_bound_s == pytest.approx(both_s)
     assert job.links_s < 1.02 * both_s
     service.call("DELETE", "/v1/jobs/job")
-    # Each of the groups has one of its hosts' four ranks.
-    monkeypatch.setattr(service, "topology", replace(topology, hosts=tuple(map(Host, "abcdefgh"))))
-    for place in places:
-        service.root("job", list(place), PlanKey("all-gather", 64 * SIZE)).sync()
+    with monkeypatch.context() as patch:  # each of the groups has one of its hosts' four ranks
+        patch.setattr(service, "topology", replace(topology, hosts=tuple(map(Host, "abcdefgh"))))
+        for place in places:
+            service.root("job", list(place), PlanKey("all-gather", 64 * SIZE)).sync()
     assert (job := shown(service)).links_bound_s == pytest.approx(both_s)
     assert job.links_s < 1.02 * both_s
 
