@@ -62,6 +62,9 @@ FAR = 10
 # Where counts vary, some host receives about so much more than planned in every step. The weakest
 # hosts are then the slowest, so sums are kept away from them, if such a step gains this much.
 POPULAR, WORTH_SPARING = 0.3, 1.03
+# Where counts vary, a pair takes a longer route only if that is emptier by this part of the time.
+# Every further switch is one more whose fault would have its group replanned.
+LONGER_GAIN = 0.05
 WORTH_A_CHANGE = 1.01  # what a search must gain before running groups get other routes
 ROOM_SLOWING = 1.2  # of a call whose sums overfill a relay, at each try
 

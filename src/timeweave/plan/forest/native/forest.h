@@ -74,8 +74,9 @@ typedef struct {
     double most_flight_s; /* from a root to any of its nodes */
     double per_second;    /* the fill that a second is worth */
     double far_s;         /* a hop with less latency does not move to a route with more */
+    double longer_toll;   /* on the cost of a route that is longer than a steady strand's own */
     int64_t planting_offers, may_detour;
-    int64_t is_levelling; /* only routes change, to none longer; steady strands move freely */
+    int64_t is_levelling; /* only routes change. All strands pay that toll, and none is steady */
     int64_t guest_count;
     const uint8_t *may_guest, *is_slow; /* by host */
     const int32_t *order, *place; /* the possible guests with neighbours together, and by host */
@@ -148,7 +149,7 @@ typedef struct {
 typedef struct {
     int inner, outer; /* hosts */
     float most_latency_s;
-    int most_links; /* 0 for any number */
+    int usual_links; /* unless 0, a longer route pays a toll */
 } Hop;
 
 static inline int count_of(Lists lists, int at) { return lists.starts[at + 1] - lists.starts[at]; }

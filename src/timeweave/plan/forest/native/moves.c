@@ -73,6 +73,8 @@ static bool regraft(const Tree *tree, const Cutting *cutting) {
     const Rules *rules = tree->lane->rules;
     bool has_choice = tree->strand->members > 2 && tree->strand->most_hops > 1;
     float near_s = tree->notes[node].latency_s < rules->far_s ? (float)rules->far_s : INFINITY;
+    bool is_tolled = rules->is_levelling || tree->strand->is_steady;
+    int links = is_tolled ? length_of(tree, route_of(tree, node)) : 0;
     Span height = tree->notes[node].height;
     /* A guest goes only once all its children have, so each is credited with a part of its hop. */
     double owed = is_guest(tree, old) && !drops_guest
@@ -94,8 +96,7 @@ static bool regraft(const Tree *tree, const Cutting *cutting) {
         double credit = owed && depth_of(tree, other, old).hops != UNREACHED ? owed : 0;
         double limit = (least + credit) / gain;
         float spare_s = spare_flight_s(tree, depth, 1, height);
-        Hop hop = {tree->host[other], tree->host[node], spare_s < near_s ? spare_s : near_s,
-                   rules->is_levelling ? length_of(tree, route_of(tree, node)) : 0};
+        Hop hop = {tree->host[other], tree->host[node], spare_s < near_s ? spare_s : near_s, links};
         double cost = offer(tree, hop, limit, row_of(tree, 1));
         if (cost < limit)
             least = cost * gain - credit, best = other;

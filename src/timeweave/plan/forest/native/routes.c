@@ -98,11 +98,12 @@ static void bid(Bidding *bidding, const int32_t *row) {
     if (!(cost < bidding->least))
         return;
     float latency_s = latency_of(bidding->tree, row);
-    int length = length_of(bidding->tree, row), most_links = bidding->hop.most_links;
+    int length = length_of(bidding->tree, row);
     if (bidding->haste)
         cost *= exponential(bidding->haste * latency_s + LINK_TOLL * length);
-    if (cost < bidding->least && latency_s <= bidding->hop.most_latency_s &&
-        (!most_links || length <= most_links)) {
+    if (bidding->hop.usual_links && length > bidding->hop.usual_links)
+        cost *= bidding->tree->lane->rules->longer_toll;
+    if (cost < bidding->least && latency_s <= bidding->hop.most_latency_s) {
         bidding->least = cost;
         copy_route(bidding->tree, row, bidding->best);
     }
