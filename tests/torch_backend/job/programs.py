@@ -274,6 +274,25 @@ def is_terminated(job):
             time.sleep(100)
 
 
+def is_terminated_just_before_a_failure(job):
+    """Its handler only sets a flag, which the resume would lose."""
+    signal.signal(signal.SIGTERM, lambda *_: got.append(1))
+    got = []
+    for step in count(job):
+        if (step, dist.get_rank()) == (6, 0) and is_first_time("signal"):
+            os.kill(run.supervisor, signal.SIGTERM)
+            while not got:
+                time.sleep(0.01)
+            dist.group.WORLD.timeweave.abort("a test")
+
+
+def has_a_spare_with_more_threads(job):
+    torch.set_num_threads(threads := 1 + (HOST == "c"))
+    last_bits = []
+    for _ in count(job, sharded={"last bits": last_bits}):
+        last_bits.append(threads)
+
+
 def restores_unequal_checkpoints(job):
     for _ in count(job, restore=lambda: 3 + dist.get_rank()):
         pass

@@ -23,6 +23,8 @@ WITH_A_SPARE = (
     "has_a_rank_that_breaks:job",
     "has_a_rank_that_breaks_and_calls:job",
     "is_terminated:job",
+    "is_terminated_just_before_a_failure:job",
+    "has_a_spare_with_more_threads:job:lose=7",
     "draws_unseeded_in_its_setup:own:lose=6",
 )
 WITH_NONE = (
@@ -156,8 +158,15 @@ def test_each_signal_reaches_the_worker_once(ran):
     assert ran["gets_signals"].lines("got") == ["before inside inside"] * 2
 
 
-def test_a_signal_that_ends_the_worker_ends_its_process_too(ran):
-    assert_ends_well(ran, "is_terminated", (-signal.SIGTERM, 0, 0))
+@pytest.mark.parametrize("case", ["is_terminated", "is_terminated_just_before_a_failure"])
+def test_a_process_does_not_outlive_its_sigterm_by_a_resume(ran, case):
+    assert_ends_well(ran, case, (-signal.SIGTERM, 0, 0))
+
+
+def test_a_spare_of_another_kind_raises_no_false_alarm(ran):
+    output = ran["has_a_spare_with_more_threads"]
+    assert output.steps == ran["ordinary:plain"].steps and output.codes == [-9, 0, 0]
+    assert "number of threads has changed for rank 0" in output.text
 
 
 def test_no_step_is_made_from_checkpoints_of_different_steps(ran):

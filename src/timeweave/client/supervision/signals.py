@@ -19,6 +19,7 @@ RELAYED = frozenset(
     signal.Signals[f"SIG{name}"]
     for name in ("HUP", "INT", "QUIT", "TERM", "USR1", "USR2", "ALRM", "URG", "WINCH")
 )
+ENDING = signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM
 IGNORED_BY_DEFAULT = signal.SIGURG, signal.SIGWINCH
 SWEEP_S = 0.05  # in which a launcher that signals a task's processes one by one reaches them all
 
@@ -59,6 +60,7 @@ class Relay:
     def __init__(self, notices: Connection) -> None:
         self._notices, self._held = notices, set[int]()
         self._find_worker: Callable[[], int] = lambda: 0
+        self._recent = [set[int](), set[int]()]  # sent in the steps that a resume would make again
         self._before = {int(it): signal.getsignal(it) for it in RELAYED}
         for number in RELAYED:
             signal.signal(number, self._handle)
@@ -68,7 +70,21 @@ class Relay:
         """Call it for each new worker. `find_worker` gives its id, or 0 once it has ended."""
         self._find_worker = find_worker
         while self._held:
-            os.kill(find_worker(), self._held.pop())
+            self._recent[-1].add(number := self._held.pop())
+            os.kill(find_worker(), number)
+
+    def note_commit(self) -> None:
+        self._recent = [self._recent[-1], set()]
+
+    def repeat(self) -> None:
+        """Call it once a worker has been killed, which may have undone what a signal began.
+
+        Otherwise a rank would outlive a SIGTERM that had ended one of its peers a moment sooner.
+        """
+        recent, self._recent = self._recent, [set(), set()]
+        for number in set().union(*recent):
+            if number in ENDING or callable(self._before[number]):
+                self._act(number, None)
 
     def close(self) -> None:
         for number, handler in self._before.items():
@@ -76,10 +92,15 @@ class Relay:
         self._notices.close()
 
     def _handle(self, number: int, frame: FrameType | None) -> None:
+        worker = self._find_worker()
         with suppress(OSError):
-            self._notices.send((number, worker := self._find_worker()))
-            if worker:
-                return
+            self._notices.send((number, worker))
+        if worker:
+            self._recent[-1].add(number)
+        else:
+            self._act(number, frame)
+
+    def _act(self, number: int, frame: FrameType | None) -> None:
         if callable(handler := self._before[number]):
             handler(number, frame)
             self._held.add(number)
