@@ -15,3 +15,5 @@
 One that only a hook names was not put back by the second. The first did that, but such a variable mostly labels a log, and would be [parted from the data that it guards](spare-trains-on-old-data-set.md).
 
 **Tests.** `test_a_modules_array_or_context_variable_is_put_back` and `test_a_hooks_context_variable_without_a_default_is_unset_again`, in `tests/torch_backend/test_open_bugs.py`, are expected to fail. Any fix must still pass `test_context_variables_that_are_set_before_use_cost_nothing`.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `array_and_context` in `tests/torch_backend/job/habits.py` is stopped in its first steps as it is written, and gives the same bits once it follows the rules.

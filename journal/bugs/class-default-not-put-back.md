@@ -11,3 +11,5 @@
 **Limits.** An attribute that has no value at all before the loop, and that the hook only reads, is still missed.
 
 **Test.** `test_a_spare_gets_a_trainers_attribute_that_began_on_its_class` in `tests/torch_backend/test_ordinary_loops.py`.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `class_attribute` in `tests/torch_backend/job/habits.py` is stopped in its first steps as it is written, and gives the same bits once it follows the rules.

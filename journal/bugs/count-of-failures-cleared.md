@@ -11,3 +11,5 @@ A tester, which is a model, found it. The loop added a checking hook after its f
 **A failed try.** What the loop sets after a failed `with step:`, without adding a hook, was no flag. In one process, `test_a_count_of_failures_that_the_loop_keeps_is_no_flag` then passed. But a count that goes up after every try kept the failed first one, and its hook came a step early, with no error. Up to that load the two counts do just the same.
 
 **Test.** `test_a_count_that_lets_a_hook_be_added_is_no_flag`, in `tests/torch_backend/test_reached.py`.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `count_of_failures` in `tests/torch_backend/job/habits.py` gives the same bits.

@@ -7,3 +7,5 @@
 **Open.** A try refused a repeat that does not remove the hook again. In one process the bug's test passed, but the same loop with a hook that only logs was refused too, as by [the opposite check](sampling-monitor-refused.md). Nor would it help a spare, which has seen no earlier try.
 
 **Test.** `test_a_hook_whose_handle_the_loop_has_dropped_is_removed_again` is expected to fail.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `dropped_handle` in `tests/torch_backend/job/habits.py` gives the same bits.

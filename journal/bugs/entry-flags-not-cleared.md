@@ -17,3 +17,5 @@
 **Cost.** Such a program ends at that failure, even if its hook only logs. Each step walks the model's layers once more.
 
 **Test.** `test_a_step_that_does_not_add_a_part_again_is_refused` in `tests/torch_backend/test_repeats.py`. Two expected failures still ask for the flag to be cleared.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `flags_in_containers` in `tests/torch_backend/job/habits.py` gives the same bits.

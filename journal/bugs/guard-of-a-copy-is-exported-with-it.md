@@ -11,3 +11,5 @@ Found by a tester, a model that had written none of the code. Release 0.5.0 did 
 **Pickles.** A pickle of the whole copy names the hook. Its `state_dict()`, and a pickle after the loop, do not. Considered and not built: a guard in `_compiled_call_impl`, which pickles leave out. That is private, and a compiled caller may pass it by, which would bring back wrong weights.
 
 **Tests.** `test_a_later_step_may_script_a_copy_of_the_model_but_still_not_run_it` and `test_a_copy_of_the_model_that_a_later_step_pickles_does_not_need_timeweave`, in `tests/torch_backend/test_beside_the_state.py`, are expected to fail.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `copy_that_is_exported` in `tests/torch_backend/job/habits.py` gives the same bits.

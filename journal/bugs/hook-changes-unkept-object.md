@@ -15,3 +15,5 @@
 **Test.** `test_a_hook_may_not_depend_on_its_change_to_what_is_not_put_back` in `tests/torch_backend/test_repeats.py`.
 
 `test_a_hooks_change_deep_inside_a_data_set_is_put_back` shows a change that lies too deep, and is expected to fail.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `deep_in_a_data_set` in `tests/torch_backend/job/habits.py` is stopped in its first steps as it is written, and gives the same bits once it follows the rules.

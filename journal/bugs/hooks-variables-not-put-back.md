@@ -14,3 +14,5 @@ What cannot be pickled there is left alone and not refused, because ordinary hoo
 **Cost.** What a hook collects is copied in each step. A flag by which a hook injects one fault is put back too, so it must be kept in a file.
 
 **Tests.** `test_survivors_and_spares_agree_with_the_plain_loop_on_what_is_kept` in `tests/torch_backend/test_unnamed.py`. `test_a_variable_that_is_not_named_is_put_back` and `test_a_helper_that_holds_the_model_and_its_optimizer_is_put_back` were expected to fail until this fix.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `flag_then_hook` in `tests/torch_backend/job/habits.py` gives the same bits.

@@ -11,3 +11,5 @@
 **Cost.** Three more searches of all objects as the loop begins.
 
 **Test.** `test_a_later_hook_stays_bound_to_its_plain_object`, which is expected to fail, and the case `in_the_trainer_of_a_later_hook` in `tests/torch_backend/test_unnamed.py`.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `twins` in `tests/torch_backend/job/habits.py` is stopped in its first steps as it is written, and gives the same bits once it follows the rules.

@@ -10,3 +10,5 @@ A second tester (a model) showed that a kept `to_local()` then came back as a DT
 **Next.** Save the type and layout in the record itself. That tester's trial of such a patch passed six cases, but there was no time to have it checked.
 
 **Tests.** `test_a_dtensor_that_the_loop_made_still_shares_its_weights_memory` and `test_two_dtensors_that_the_loop_made_still_share_their_memory` are expected to fail.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `dtensors_that_share` in `tests/torch_backend/job/habits.py` is stopped in its first steps as it is written, and gives the same bits once it follows the rules.

@@ -11,3 +11,5 @@
 **Cost.** It is then put back as if the module had held it from the start, so the loop must repeat a failed try's change to it.
 
 **Test.** `test_an_older_object_that_a_module_reads_keeps_its_other_name` in `tests/torch_backend/test_ordinary_loops.py`.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `older_object` in `tests/torch_backend/job/habits.py` gives the same bits.

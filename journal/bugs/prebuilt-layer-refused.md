@@ -11,3 +11,5 @@ Another tester showed silently wrong weights after one lost host: a teacher that
 which never joined the model, cost each process 200 MB of its own. The clear refusal is the lesser harm.
 
 **Test.** `test_the_loop_may_add_and_train_a_layer_that_was_built_before_it` in `tests/torch_backend/test_ordinary_loops.py`, which is expected to fail.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `GrowsAsOfItsStep` in `tests/torch_backend/job/trainers.py` gives the same bits.

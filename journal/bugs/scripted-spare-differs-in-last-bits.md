@@ -12,3 +12,5 @@ A model found it.
 A survivor that repeats a function's first pass has the opposite trouble. A private call of PyTorch's made the function cold again, and no public one was found.
 
 **Test.** `test_a_spares_scripted_gradients_have_the_same_bits`, of which one case is expected to fail. It runs only on the pinned PyTorch, whose formulas it depends on.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `torchscript` in `tests/torch_backend/job/habits.py` is stopped in its first steps as it is written, and gives the same bits once it follows the rules.

@@ -10,3 +10,5 @@ A model listed it as it worked on earlier fixes, and another showed it in one pr
 - Withholding the count from the spare gave a wrong result, with no error.
 
 **Test.** `test_a_spare_gets_no_hooks_count_without_the_file_that_it_opens`, which is expected to fail.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `count_that_opens_a_file` in `tests/torch_backend/job/habits.py` gives the same bits.

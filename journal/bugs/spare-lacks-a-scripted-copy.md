@@ -7,3 +7,5 @@ Found on the testbed by a tester, a model that had written none of the code. One
 **Open.** No fix has been tried.
 
 **Test.** `test_a_later_step_may_not_run_a_copy_of_the_model_that_was_scripted_at_once` in `tests/torch_backend/test_open_bugs.py` is expected to fail.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `scripted_copy` in `tests/torch_backend/job/habits.py` is stopped in its first steps as it is written, and gives the same bits once it follows the rules.

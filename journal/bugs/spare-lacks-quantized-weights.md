@@ -14,3 +14,5 @@ Suspected by the model that wrote [a try for plain weights](spare-lacks-what-res
 **Not fixed.** No fix has been tried.
 
 **Tests.** Two cases of `test_spares_get_the_quantized_weights_that_restore_has_loaded`, and `test_a_load_puts_back_a_quantized_embedding_that_restore_has_loaded`, are expected to fail.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `restore_fills_a_quantized_table` in `tests/torch_backend/job/habits.py` is stopped in its first steps as it is written, and gives the same bits once it follows the rules.

@@ -8,3 +8,5 @@ name an attribute `factor` too. With a name of its own, it fails whatever is col
 **Open.** [The try at following such attributes](class-default-not-put-back.md) gave wrong weights in ordinary loops, and was undone. Setting the attribute before the loop avoids the bug.
 
 **Tests.** The old case now sets it before the loop. `test_a_spare_gets_a_trainers_attribute_that_the_loop_first_set` has the first form, and is expected to fail.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `trainers_method_as_a_hook` in `tests/torch_backend/job/habits.py` is stopped in its first steps as it is written, and gives the same bits once it follows the rules.

@@ -15,3 +15,5 @@ Found by a tester, a model that had written none of the code. Release 0.5.0 had 
 **Not built.** Refusing every such `restore`. It would end jobs that meet no fault.
 
 **Test.** `test_spares_get_what_restore_has_loaded_into_an_unnamed_module` in `tests/torch_backend/test_beside_the_state.py` is expected to fail.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `restore_fills_a_reference` in `tests/torch_backend/job/habits.py` is stopped in its first steps as it is written, and gives the same bits once it follows the rules.

@@ -11,3 +11,5 @@ Found by a tester, a model that had written none of the code. Release 0.5.0 did 
 **Not built.** Leaving unchanged arrays out of the image. A spare would then keep its own values of an unseeded table.
 
 **Test.** One case of `test_a_spare_may_map_a_file_that_equals_an_unchanged_table` in `tests/torch_backend/test_beside_the_state.py` is expected to fail.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `mapped_table` in `tests/torch_backend/job/habits.py` gives the same bits.

@@ -11,3 +11,5 @@ A tester, which is a model, found it. A trainer had a method as a logging hook. 
 **Another failed try.** A variable that a hook only prints was not followed. In one process, that kept a phase with its list of data. But a count of tokens that the loop adds to, and a hook prints, then kept a failed try's tokens. Today it is put back.
 
 **Test.** The case `Phases` of `test_survivors_and_spares_agree_with_the_plain_trainer`, in `tests/torch_backend/test_reached.py`.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `phase_and_its_data` in `tests/torch_backend/job/habits.py` gives the same bits.

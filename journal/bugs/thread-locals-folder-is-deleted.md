@@ -17,3 +17,5 @@ For an installed package's object that owns such a folder, it came with [an earl
 **Cost.** A folder that a load has made is removed only by `cleanup()`.
 
 **Tests.** `test_a_temporary_folder_in_a_modules_thread_local_outlasts_a_load` and the four after it, in `tests/torch_backend/test_ordinary_loops.py`. Those of the limits are expected to fail.
+
+**Closed.** A `Job` now [resumes from its named state](../resume.md). The case `temporary_folder` in `tests/torch_backend/job/habits.py` gives the same bits.

@@ -7,6 +7,7 @@ A `carried` loop needs neither, and a `stopped` one must be refused as it is wri
 
 import copy
 import io
+import queue
 import tempfile
 import time
 from array import array
@@ -376,6 +377,12 @@ def monitor_that_goes_by_the_clock(model, name):
             model.register_forward_hook(lambda *_: None)
 
     return begin
+
+
+@carried
+def hook_that_only_logs(model, name):
+    log = queue.Queue()
+    model.register_forward_hook(lambda *_: log.put("a pass"))
 
 
 @carried
