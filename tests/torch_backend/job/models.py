@@ -123,20 +123,24 @@ def hsdp(job):
 
 
 def pipeline(job):
-    """Two stages, each under FSDP2. Batch norm counts the pass that finds their shapes."""
+    """Two stages, each under FSDP2, which accumulate over three steps.
+
+    The pass that finds their shapes counts in batch norm, and clears the gradients.
+    """
     mesh = dist.init_device_mesh("cpu", (2, 2), mesh_dim_names=("pp", "dp"))
     torch.manual_seed(index := mesh.get_local_rank("pp"))
     model = nn.Sequential(nn.Linear(16, 16), nn.BatchNorm1d(16), nn.Dropout(0.1), nn.Linear(16, 16))
     fully_shard(model, mesh=mesh["dp"])
     optimizer = torch.optim.Adam(model.parameters(), 1e-2)
     stage = PipelineStage(model, index, 2, torch.device("cpu"), group=mesh.get_group("pp"))
-    schedule = Schedule1F1B(stage, 4, nn.functional.mse_loss)
+    schedule = Schedule1F1B(stage, 4, nn.functional.mse_loss, scale_grads=False)
     torch.manual_seed(dist.get_rank())
     for step in job.steps(STEPS, sharded={"model": model, "optimizer": optimizer}):
         rows = torch.randn(16, 16)
         schedule.step(target=rows) if index else schedule.step(rows)
-        optimizer.step()
-        optimizer.zero_grad()
+        if step % 3 == 2:
+            optimizer.step()
+            optimizer.zero_grad()
         report(step, model)
 
 

@@ -11,6 +11,7 @@ import torch
 from torch import nn
 from torch.distributed import distributed_c10d as c10d
 from torch.distributed.fsdp import FSDPModule
+from torch.distributed.pipelining import schedules
 from torch.nn.parallel import DistributedDataParallel
 
 from timeweave.client.torch import NAME
@@ -114,10 +115,7 @@ def _holds_gradients(group: Any) -> bool:
 @contextmanager
 def around_shape_passes(wrap: Callable[[], Any]) -> Iterator[None]:
     """Runs the pass by which a new pipeline finds its shapes inside the context `wrap()`."""
-    if not (module := sys.modules.get("torch.distributed.pipelining.schedules")):
-        yield
-        return
-    kind, seen = module._PipelineSchedule, set[int]()
+    kind, seen = schedules._PipelineSchedule, set[int]()
     initialize = kind._initialize_pp_stages
 
     def initialize_wrapped(schedule: Any, *given: Any, **named: Any) -> Any:
