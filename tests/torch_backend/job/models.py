@@ -30,7 +30,10 @@ def batches(loader, start):
 
 
 def ddp(job):
-    """With batch norm, dropout, a scaler, two schedulers, a moving average and a loader."""
+    """With batch norm, dropout, a scaler, two schedulers, a moving average and a loader.
+
+    Each rank's batch norm has its own statistics, though they are inside a replicated wrapper.
+    """
     torch.manual_seed(0)
     rows = TensorDataset(torch.randn(160, 16), torch.randint(4, (160,)))
     sampler, own = DistributedSampler(rows), torch.Generator()
@@ -43,7 +46,7 @@ def ddp(job):
     phases = lr_scheduler.LinearLR(optimizer), lr_scheduler.StepLR(optimizer, 3)
     schedule = lr_scheduler.SequentialLR(optimizer, list(phases), [5])
     scaler = torch.amp.GradScaler("cpu", growth_interval=4)
-    state = {"model": model, "average": average, "optimizer": optimizer}
+    state = {"both": Both(model, optimizer), "average": average}
     steps = job.steps(STEPS, replicated=state | {"schedule": schedule, "scaler": scaler})
     data = batches(loader, job.step)
     for step in steps:

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 from typing import Any
 
-from torch import Tensor, nn
+from torch import Tensor, nn, strided
 
 from timeweave.client.torch.values import fill
 
@@ -26,6 +26,10 @@ class Layers:
 
     def all(self) -> list[nn.Module]:
         return [layer for root in self._roots for layer in root.modules()]
+
+    def buffer_addresses(self) -> set[int]:
+        buffers = (it for layer in self.all() for _, it in layer._buffers.items())
+        return {address_of(it) for it in buffers if it is not None} - {0}
 
     def read_tensors(self) -> list[Any]:
         """Equal layers give equal values, whatever was built before the loop."""
@@ -70,6 +74,12 @@ class Layers:
                     parameter.grad = gradient
                 else:
                     fill(parameter.grad, gradient)
+
+
+def address_of(tensor: Tensor) -> int:
+    """Of its first element, or 0 if it has no plain memory."""
+    tensor = getattr(tensor, "_local_tensor", tensor)
+    return tensor.data_ptr() if tensor.layout is strided and tensor.numel() else 0
 
 
 def _slots(layer: nn.Module) -> dict[str, Any]:
