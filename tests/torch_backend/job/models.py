@@ -197,7 +197,7 @@ class Experts(nn.Module):
         return x + experts.combine(torch.cat([a @ b for a, b in pairs]), route, weights)
 
 
-def mixture(job, save_every=1):
+def mixture_that_saves_seldom(job):
     mesh = dist.init_device_mesh("cpu", (dist.get_world_size(),))
     data = torch.Generator().manual_seed(dist.get_rank())
     torch.manual_seed(0)
@@ -206,13 +206,9 @@ def mixture(job, save_every=1):
         fully_shard(module, mesh=mesh, ignored_params={block.experts for block in model})
     optimizer = torch.optim.AdamW(model.parameters(), 1e-3)
     state = {"model": model, "optimizer": optimizer, "data": data}
-    for step in job.steps(STEPS, sharded=state, save_every=save_every):
+    for step in job.steps(STEPS, sharded=state, save_every=4):
         x = torch.randn(64, 32, generator=data)
         (loss := (model(x) - x.roll(1, 1)).square().mean()).backward()
         optimizer.step()
         optimizer.zero_grad()
         report(step, loss, model)
-
-
-def mixture_that_saves_seldom(job):
-    mixture(job, save_every=4)

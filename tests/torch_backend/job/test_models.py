@@ -9,18 +9,8 @@ from tests.torch_backend.job.launches import MARKS, assert_same_bits, launch
 pytestmark = MARKS
 
 FAULTS = "job:crash=7:lose=11"
-MODELS = (
-    "ddp",
-    "ddp_with_unused_layers",
-    "fsdp",
-    "fsdp_that_reduces_late",
-    "hsdp",
-    "pipeline",
-    "zero",
-    "compiled",
-    "mixture",
-    "mixture_that_saves_seldom",
-)
+REPLICATED = "ddp", "ddp_with_unused_layers", "zero", "compiled"
+SHARDED = "fsdp", "fsdp_that_reduces_late", "hsdp", "pipeline", "mixture_that_saves_seldom"
 
 
 def compare(bed, folder, cases):
@@ -37,14 +27,25 @@ def compare(bed, folder, cases):
 
 
 @pytest.fixture(scope="module")
-def check_model(bed, tmp_path_factory):
-    return compare(bed, tmp_path_factory.mktemp("models"), [f"models:{it}" for it in MODELS])
+def check_replicated(bed, tmp_path_factory):
+    return compare(bed, tmp_path_factory.mktemp("models"), [f"models:{it}" for it in REPLICATED])
 
 
 @pytest.mark.any_torch
-@pytest.mark.parametrize("model", MODELS)
-def test_a_model_ends_with_the_same_bits(check_model, model):
-    check_model(f"models:{model}")
+@pytest.mark.parametrize("model", REPLICATED)
+def test_a_replicated_model_ends_with_the_same_bits(check_replicated, model):
+    check_replicated(f"models:{model}")
+
+
+@pytest.fixture(scope="module")
+def check_sharded(bed, tmp_path_factory):
+    return compare(bed, tmp_path_factory.mktemp("models"), [f"models:{it}" for it in SHARDED])
+
+
+@pytest.mark.any_torch
+@pytest.mark.parametrize("model", SHARDED)
+def test_a_sharded_model_ends_with_the_same_bits(check_sharded, model):
+    check_sharded(f"models:{model}")
 
 
 @pytest.mark.skipif(not importlib.util.find_spec("transformers"), reason="it is optional")
