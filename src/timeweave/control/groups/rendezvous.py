@@ -597,10 +597,10 @@ class Rendezvous:
 
     def _objection(self, record: Record, joins: Sequence[Join]) -> Wait | None:
         """To going on from a record that is not current."""
-        came = ranks_of(filter(record.has_member, joins))
-        is_whole = came == ranks_of(record.membership.members)
+        members = [join for join in joins if record.has_member(join)]
+        is_whole = ranks_of(members) == ranks_of(record.membership.members)
         # Under `run`, ranks whose generation has failed may all have been replaced.
-        is_whole &= not any(j.admit and not j.resuming for j in filter(record.has_member, joins))
+        is_whole &= not any(join.admit and not join.resuming for join in members)
         if time.monotonic() < self._heard_all_s and not is_whole:
             return Wait("the controllers have just started, and are hearing the hosts")
         return history.objection(record, joins, self._listings)
