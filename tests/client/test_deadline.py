@@ -54,7 +54,9 @@ def test_only_proof_ends_a_trouble_from_before_a_restart(quiet_s, lasts_s):
 def test_a_resumption_has_more_time_only_while_a_rank_is_late(moving, is_late, lasts_s):
     deadline = (watch := Stopwatch()).deadline
     deadline.interrupt(moving)
-    while watch.now_s < 100 and not deadline.note_resuming(0.5, watch.now_s if is_late else None):
+    while watch.now_s < 100:
+        if deadline.note_resuming(0.5, watch.now_s if is_late else -inf, watch.now_s):
+            break
         watch.now_s += 0.5
     assert watch.now_s == lasts_s
 

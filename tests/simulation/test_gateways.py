@@ -7,9 +7,10 @@ from functools import partial
 
 import pytest
 
+from tests.simulation.default_timeout import also_at_the_default
 from tests.simulation.gateways import gateway_workload
 from tests.simulation.history import OUTLASTED, SEEDS_A_WORKLOAD, run_history, run_workload
-from tests.simulation.job import Controller, Job, Version, Violation
+from tests.simulation.job import Controller, Job, Version, Violation, ample_s
 from tests.simulation.network import Network
 from tests.simulation.test_histories import WRONG_BYTES, rebuild_pump
 from tests.simulation.test_promises import GBPS, finish
@@ -52,10 +53,11 @@ def test_terms_wait_for_a_host_that_calls_late_and_none_is_sent_twice():
     assert held and not resends
 
 
+@also_at_the_default
 def test_a_long_step_whose_terms_first_gather_at_relays_does_not_trickle():
     topology = two_tiers(GBPS / 20)
     job, planned_s = planned(topology, "reduce-scatter", 1 << 16, steps=1)
-    assert planned_s > 50 and not any(finish(job))
+    assert planned_s > 50 and not any(finish(job.allow(ample_s(planned_s))))
 
 
 def test_a_relay_gives_back_the_terms_of_a_step_that_failed():

@@ -6,6 +6,7 @@ from functools import cache
 
 import pytest
 
+from tests.simulation.default_timeout import also_at_the_default
 from tests.simulation.job import Controller, Job, Version
 from tests.simulation.network import Network
 from tests.simulation.test_promises import finish
@@ -47,10 +48,11 @@ def cut(job, cable):
     job.network.at(job.network.random.uniform(0, 0.8), strike)
 
 
+@also_at_the_default
 def test_the_only_way_left_has_a_round_trip_of_ten_seconds(seed):
     links = link("h0", "h1", 21e3, 0), link("h0", "h1", 4e3, 5.3), link("h0", "h2", 20e3, 0)
     job = three_steps(links, "all-to-all", 250, seed, ranks=(1, 1, 1))
-    cut(job, 0)
+    cut(job.allow(60), 0)
     assert not any(finish(job))
 
 
@@ -59,10 +61,11 @@ def one_way_triangle(rates, latencies_s):
     return [link(*pair, *rest, False) for pair, *rest in zip(ends, rates, latencies_s, strict=True)]
 
 
+@also_at_the_default
 def test_the_way_round_a_cut_is_long_and_one_way(seed):
     links = one_way_triangle((4.9e3, 18e3, 7.7e3, 7e3), (3.1, 0, 3.1, 0.6))
     job = three_steps(links, "all-to-all", 512, seed)
-    cut(job, 0)
+    cut(job.allow(60), 0)
     assert not any(finish(job))
 
 

@@ -11,6 +11,7 @@ import msgspec
 import pytest
 
 from tests.open_bugs import still_open
+from tests.simulation.default_timeout import also_at_the_default
 from tests.simulation.history import (
     OUTLASTED,
     SEEDS_A_WORKLOAD,
@@ -27,7 +28,7 @@ from timeweave.pump import library, pump
 WORKLOADS = 30
 ONCE_BROKEN = [558, 953, 1028, 1554, 2408, 2490, 3935, 4500, 5144, 12423, 37419]
 ONCE_BROKEN += [43136, 85654, 91014, 110399, 109458, 115842, 186366, 200233, 200249, 204377]
-ONCE_BROKEN += [446, 91026, 99625, 130939, 91021, 91065, 420000772, 1300, 2409, 22900, 23900]
+ONCE_BROKEN += [446, 91026, 130939, 91021, 91065, 420000772, 1300, 2409, 22900, 23900]
 ONCE_BROKEN += [9851, 26539, 173811, 186308, 91085, 99643, 91066, 335941, 600399]
 ONCE_BROKEN += [134611, 91989, 75264, 331991]
 
@@ -45,9 +46,15 @@ def test_a_history_that_once_broke_a_promise(seed):
     assert run_history(seed) != OUTLASTED
 
 
-@pytest.mark.parametrize("seed", [2007, 2041, 2078])
+@pytest.mark.parametrize("seed", [2007, 2041])
 def test_a_history_with_gateways_that_once_broke_a_promise(seed):
     assert run_history(seed, gateways=True) != OUTLASTED
+
+
+@pytest.mark.parametrize(("seed", "gateways", "timeout_s"), [(99625, False, 60), (2078, True, 84)])
+@also_at_the_default
+def test_so_did_one_whose_steps_take_over_30_s(seed, gateways, timeout_s):
+    assert run_history(seed, gateways=gateways, timeout_s=timeout_s) == "completed"
 
 
 @still_open("a very slow link that keeps breaking", "^a harmless fault failed a step")

@@ -12,6 +12,7 @@ import contextlib
 import threading
 import time
 from collections.abc import Callable, Collection
+from math import inf
 
 from msgspec.structs import replace
 
@@ -73,11 +74,18 @@ class Resumption:
         return self._start_s if alive_s is None else max(alive_s, self._start_s - INHERITED_S)
 
     @property
-    def late_s(self) -> float | None:
-        """When it last waited only for ranks that are late. No agent's restart takes so long."""
-        is_late = self.cause and self.cause.kind == "late" and not self.joiner.cut_off
-        is_long = time.monotonic() > self._start_s + RESUME_S
-        return self.joiner.alive_s if is_late and is_long else None
+    def proofs_s(self) -> tuple[float, float]:
+        """When some rank was last known to be late, and when all were known to be alive.
+
+        Neither counts before RESUME_S, since a rank may just have yet to hear of the restart.
+        """
+        alive_s, is_long = self.joiner.alive_s, time.monotonic() > self._start_s + RESUME_S
+        if alive_s is None or not is_long:
+            return -inf, -inf
+        late_s = alive_s if self.cause and self.cause.kind == "late" else -inf
+        if self.joiner.cut_off:
+            alive_s = min(alive_s, self.joiner.contact_s or -inf)
+        return late_s, alive_s
 
     def overdue(self, called_s: float | None, is_due: bool) -> str:
         """Why it can wait no longer, if so. Ask at every tick.

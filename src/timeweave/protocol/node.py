@@ -199,7 +199,7 @@ class Node:
         self._refusals.note(host)
 
     def _host_stopped(self, host: str, refused_s: float) -> None:
-        self.services.peers.knocks.refused(host)
+        self.services.peers.knocks.refused(host, refused_s)
         self._on_gone(Gone(host, 0, refused_s - timing.REFUSAL_AGE_S))
 
     def on_datagram(self, data: bytes, arrived_s: float) -> None:

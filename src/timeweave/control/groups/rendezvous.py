@@ -354,11 +354,15 @@ class Rendezvous:
         return meeting.outlook
 
     def _holding_up(self, group: str, meeting: Meeting) -> Cause | None:
-        """Those whom a resumption lacks: the silent ones, or else all."""
+        """Those whom a resumption lacks: the silent ones, or else any that wait for no agent."""
         missing, silent_s = meeting.waiting.missing, self._sightings.silent_s
         if silent := [it for it in missing if silent_s(group, (it,), meeting.is_new) > UNHEARD_S]:
             return _blame("silent", silent, meeting)
-        return _blame("late", missing, meeting) if missing and not meeting.broken else None
+        if not missing or meeting.broken:
+            return None
+        signs = (each.join for each in meeting.signs.values() if each.join.resuming)
+        late = missing.difference(rank for join in signs for rank in join.ranks)
+        return _blame("late" if late else "slow", late or missing, meeting)
 
     async def _answer_aside(self, join: Join, hold_s: float) -> bytes:
         if join.inquiry:

@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from itertools import pairwise
 
 from cachetools import TTLCache
+from msgspec.structs import replace
 
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.messages import Agent, Gone, Knock
@@ -23,8 +24,8 @@ REMEMBERED_KNOCKS = 4096
 class Knocks:
     def __init__(self, site: Site, clock: Clock) -> None:
         self._site, self._now = site, clock.now
-        # The knocks that made this host dial, by whom it dialled and their way here.
-        self._dialled: TTLCache[tuple[str, tuple[str, ...]], Knock]
+        # The knocks that made this host dial, by whom it dialled and their way here, and when.
+        self._dialled: TTLCache[tuple[str, tuple[str, ...]], tuple[Knock, float]]
         self._dialled = TTLCache(REMEMBERED_KNOCKS, timing.STALE_S, clock.now)
 
     def knock(self, target: Agent, relays: Iterable[int]) -> None:
@@ -43,17 +44,20 @@ class Knocks:
         if way := site.way(site.fabric, site.host, host, {}, next(site.serials)):
             behind = (*knock.behind, site.host)
             site.post(way, Knock(knock.target, knock.sent_s, knock.ahead[1:], behind))
-            self._dialled[host, knock.behind] = knock
+            self._dialled[host, knock.behind] = knock, self._now()
             site.world.pump.open(way[:LANE_BYTES], prod=True)
 
     def relays_to(self, host: str) -> bool:
         """Whether others wait to hear if it refuses."""
         return any(dialled == host and behind for dialled, behind in self._dialled)
 
-    def refused(self, host: str) -> None:
+    def refused(self, host: str, refused_s: float) -> None:
+        """A knock that came after the refusal learns how old that is, as the agent may be back."""
         for key in [key for key in self._dialled if key[0] == host]:
-            if (knock := self._dialled.pop(key, None)) and knock.behind:
-                self._answer(knock, host, 0)
+            if (dialled := self._dialled.pop(key, None)) and dialled[0].behind:
+                knock, came_s = dialled
+                age_s = max(came_s - refused_s, 0.0)
+                self._answer(replace(knock, sent_s=knock.sent_s - age_s), host, 0)
 
     def _answer(self, knock: Knock, host: str, incarnation: int) -> None:
         site, fabric = self._site, self._site.fabric
