@@ -9,3 +9,5 @@ finish a step of 1 s in 29 s, and at 0.2 s it fails after 24 s.
 for one, and report that. This has not been tried.
 
 **Test.** `test_a_step_whose_agents_are_short_of_processor_time_is_left_to_finish` in `tests/simulation/test_healing.py`, which is expected to fail.
+
+**Expected** under [one deadline](../one-deadline.md), and not mended: the error comes inside the call's deadline, and its test now asserts that.

@@ -10,3 +10,5 @@ Found by a simulated story. Of 400 more on a line of four hosts, with paused rel
 A short call's own timer covers this. For a long one, only a shorter allowance for pauses would.
 
 **Tests.** `test_a_heartbeat_that_a_paused_relay_held_dates_no_fault_late`, and `test_nor_does_a_relay_that_pauses_just_after_a_rank_has_frozen`, which is expected to fail.
+
+**Closed** by [one deadline](../one-deadline.md): no error comes after a call's timeout.

@@ -11,3 +11,5 @@ A tester, which was a model, showed it with a cut and then a frozen agent.
 **Cost.** Such a call bears up to 8 s less of overlapping pauses. That bound lets a pause of 15 s pass, so outputs that take over 8 s to mark still raise late (`test_a_call_whose_outputs_take_ten_seconds_to_mark_raises_in_time`).
 
 **Test.** `test_a_call_with_large_outputs_gives_up_on_a_frozen_agent_sooner` in `tests/client/test_deadline.py`.
+
+**Closed** by [one deadline](../one-deadline.md): no error comes after a call's timeout.

@@ -17,3 +17,5 @@ Of simulated stories of a crawling port and a long restart, 7 of 120 were late w
 **Tests.** The first two of `tests/simulation/test_second_faults.py`.
 
 `test_a_host_behind_a_queue_of_8_s_hears_in_time_after_a_long_restart` shows the error after 33 s, and is expected to fail.
+
+**Closed** by [one deadline](../one-deadline.md): no error comes after a call's timeout.

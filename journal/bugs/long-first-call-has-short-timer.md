@@ -7,3 +7,5 @@ A model recorded it as [a cost of the one timer](../one-timer.md#costs). A resta
 **Fix.** Open. None was tried.
 
 **Test.** `test_a_long_call_that_is_first_made_during_a_restart_outlasts_a_pause_too`, which is expected to fail.
+
+**Closed** by [one deadline](../one-deadline.md): the call finishes if its `timeout_s` leaves room, and otherwise fails inside it.

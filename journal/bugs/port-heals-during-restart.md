@@ -13,3 +13,5 @@ A model [found it](../suspects.md) in simulation, in 4 of 48 runs. Another ran t
 
 With a pause that begins within a second of the restart's end, about a third of 60 simulated runs fail, and the error says that a host paused for 20 s. No fix was tried.
 `test_a_pause_costs_only_time_after_a_port_has_healed_during_a_restart` shows it, and is expected to fail.
+
+**Expected** under [one deadline](../one-deadline.md), and not mended: the error comes inside the call's deadline, and its test now asserts that.

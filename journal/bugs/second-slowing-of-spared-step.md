@@ -26,3 +26,5 @@ A simulated queue prolongs each dip by some seconds.
 **Open.** If the first step of a call hardly needs the second port that slows, no rate shows it. The next step then runs into it, and fails 23 s later. A fall is missed too if it is by less than half, or comes near a step's end or in its first 16 s.
 
 **Tests.** `test_a_port_that_slows_again_fails_a_spared_step_in_time` and those after it. `test_a_port_that_slows_again_between_two_steps_fails_the_call_in_time` and `test_a_port_that_all_but_stops_late_in_a_slow_first_step_fails_the_call_in_time` are expected to fail.
+
+**Closed** by [one deadline](../one-deadline.md): no error comes after a call's timeout.

@@ -8,3 +8,5 @@ The error came 17 to 21 s after the slowing, and could say that no data had got 
 **Not tried.** A later date would make the errors of hidden slowings late. The host that has most left might date the fault more closely.
 
 **Test.** `test_a_dip_of_one_sender_fails_no_long_call_before_22_s` is expected to fail.
+
+**Closed** by [one deadline](../one-deadline.md): the call finishes if its `timeout_s` leaves room, and otherwise fails inside it.

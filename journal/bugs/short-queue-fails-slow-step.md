@@ -11,3 +11,5 @@ That costs a further packet's bytes for each such probe, and behind a queue that
 **Open.** The steps at 7%. And with the root behind such a port, its hosts can seem to pause in turn: 1 of 300 slowings failed after 34 s.
 
 **Tests.** `test_lost_large_probes_show_a_cut_only_if_the_queue_has_room_for_their_bytes`, and `test_a_step_behind_a_slow_port_with_a_short_queue_fails_neither_late_nor_inside_its_limit`, which is expected to fail.
+
+[One deadline](../one-deadline.md) has closed the late error. A step at 7% still takes over 80 s where the port's rate implies 57 s.

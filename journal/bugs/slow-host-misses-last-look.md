@@ -11,3 +11,5 @@ They say so five times, since in another course the slow host's queue dropped bo
 even one planned for a minute and slowed by a tenth. Failing only those near their limit would pass the one test, leave its kind, and break the promise that a step inside its limit finishes. The error comes within 30 s of the loss.
 
 **Tests.** `tests/simulation/test_packed_deadlines.py`, and the second case of `test_so_does_one_that_loses_it_just_before_they_end`, on 24 courses.
+
+**Closed** by [one deadline](../one-deadline.md): no error comes after a call's timeout.

@@ -14,3 +14,5 @@ About 40 simulated slowings of a trunk all failed in time, nearly all because a 
 **Left.** With queues of 64 KiB, a simulated trunk at 6 to 8% still fails such a call, after 23 to 27 s. In the runs whose errors were read, a connection had starved.
 
 **Test.** `test_a_trunk_that_keeps_both_steps_inside_their_limits_fails_neither`. `test_nor_does_one_with_a_short_queue` is expected to fail.
+
+**Closed** by [one deadline](../one-deadline.md): the call finishes if its `timeout_s` leaves room, and otherwise fails inside it.

@@ -12,3 +12,5 @@ Failing all such steps [broke healthy ones](short-pause-fails-long-step.md). Now
 A host that is lost in the 30th second cannot be noticed in time at all: `test_so_does_one_that_loses_it_just_before_they_end` is expected to fail.
 
 **Test.** `test_a_slowed_step_that_loses_a_host_fails_within_thirty_seconds_of_slowing` in `tests/simulation/test_one_deadline.py`.
+
+**Closed** by [one deadline](../one-deadline.md): no error comes after a call's timeout.

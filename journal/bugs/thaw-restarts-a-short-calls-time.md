@@ -10,3 +10,5 @@ The error is right and comes 20 s after the loss, but 30.8 to 36.8 s after the f
 **No fix was tried.** It was found too late in the round to test a change of timers.
 
 **Test.** One case of `test_the_thaw_of_a_rank_does_not_put_off_the_error_of_a_later_loss` is expected to fail.
+
+**Expected** under [one deadline](../one-deadline.md), and not mended: the error comes inside the call's deadline, and its test now asserts that.

@@ -9,3 +9,5 @@ A model found it in simulation, when a change of datagrams' sizes made the error
 **Cost.** A silence of 4 to 7 s, some 28 s into a slowed step, now fails it with 8 to 10 s to spare too.
 
 **Test.** `test_so_does_one_that_loses_it_just_before_they_end`.
+
+**Closed** by [one deadline](../one-deadline.md): no error comes after a call's timeout.

@@ -22,6 +22,6 @@ def test_lost_large_probes_show_a_cut_only_if_the_queue_has_room_for_their_bytes
             cuts.on_probe(probe, probe.due_s + 0.4)
 
     context.site.post = post
-    found = [cuts.among(step, {1: tick / 4}, 100 + tick / 4, True) for tick in range(13, 160)]
+    found = [cuts.among(step, {1: tick / 4}, 100 + tick / 4) for tick in range(13, 160)]
     assert context.site.post_padded.call_count > 8
     assert found[-1] == {1: 159 / 4} if has_room else not any(found)

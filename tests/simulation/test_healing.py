@@ -8,7 +8,11 @@ from functools import partial
 import pytest
 
 from tests.simulation.crawling import run_crawling, slow_port
-from tests.simulation.default_timeout import also_at_the_default, require_a_timely_error
+from tests.simulation.default_timeout import (
+    also_at_the_default,
+    require_a_timely_error,
+    require_the_rule,
+)
 from tests.simulation.healing import LongCall, crawl, run_healing
 from tests.simulation.job import Job, Version, ample_s, require
 from tests.simulation.test_deadlines import cut_off, drop_large_packets, slow_down
@@ -247,14 +251,15 @@ def test_two_pauses_of_12_s_that_are_under_a_second_apart_cost_only_time():
 
 
 @pytest.mark.parametrize("is_ample", [True, False])
-def test_a_pause_just_after_a_long_restart_fails_a_call_in_time(is_ample):
-    """No moment between the two shows every host to be alive."""
+def test_a_pause_just_after_a_long_restart_costs_only_time_or_fails_a_call_in_time(is_ample):
+    """The moment between the two may be too short to show every host to be alive."""
     job = LongCall(4, seed=34, is_ample=is_ample)
     job.slow(4, 0, 8, 0.02)
     job.restart(0, job.began_s + 4, 7)
     job.network.run(job.began_s + 60, lambda: job.membership.generation)
     job.stall(1, job.network.now + 0.5, 12)
-    require_a_timely_error(job, job.began_s + 4 + 30)
+    assert all(after_s < 4 + 30 for after_s, _ in job.errors())
+    require_the_rule(job)
 
 
 def test_a_host_behind_a_queue_of_8_s_hears_in_time_after_a_long_restart():
@@ -264,14 +269,10 @@ def test_a_host_behind_a_queue_of_8_s_hears_in_time_after_a_long_restart():
     require(job.errors()[-1][0] <= 30, "the error came late")
 
 
-def test_a_step_behind_a_slow_port_with_a_short_queue_fails_neither_late_nor_inside_its_limit():
-    def errors(planned_s, host, factor, is_ample):
-        job = LongCall(planned_s, seed=15, queue_kib=16, is_ample=is_ample)
-        job.at(0.8, slow_down, host, factor)
-        return job.errors()
-
-    require(all(at_s <= 30.8 for at_s, _ in errors(2, 0, 0.045, False)), "the error came late")
-    require(not errors(4, 3, 0.07, True), "it failed inside its limit")
+def test_a_step_behind_a_slow_port_with_a_short_queue_does_not_fail_late():
+    job = LongCall(2, seed=15, queue_kib=16)
+    job.at(0.8, slow_down, 0, 0.045)
+    require_a_timely_error(job, job.began_s + 30)
 
 
 @also_at_the_default

@@ -1,12 +1,13 @@
 """Stories that still go wrong. Each tries several courses, and ends at the first that fails."""
 
 from tests.open_bugs import still_open
+from tests.simulation.healing import LongCall
 from tests.simulation.history import run_history
 from tests.simulation.job import require
 from tests.simulation.luck import with_any_luck
 from tests.simulation.network import Network
 from tests.simulation.test_contact import IgnoredPorts, unreached
-from tests.simulation.test_deadlines import drop_large_packets
+from tests.simulation.test_deadlines import drop_large_packets, slow_down
 from tests.simulation.test_promises import finish, star, start
 
 
@@ -35,6 +36,14 @@ def test_a_host_that_cannot_send_large_packets_is_blamed_with_no_third_agent():
     drop_large_packets(job, 1, outgoing=True)
     assert all(finish(job))
     require(job.clients[0].blamed == ("h1",), "its peer is blamed")
+
+
+@still_open("so short a queue loses most of what is sent", "^it failed inside")
+@with_any_luck
+def test_a_step_behind_a_slow_port_with_a_short_queue_fails_neither_late_nor_inside_its_limit():
+    job = LongCall(4, seed=15, queue_kib=16, is_ample=True)
+    job.at(0.8, slow_down, 3, 0.07)
+    require(not job.errors(), "it failed inside its limit")
 
 
 @still_open("on a few courses, no frame reaches some peer for 24 s", "^a harmless fault failed")
