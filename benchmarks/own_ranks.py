@@ -14,6 +14,7 @@ import click
 import numpy as np
 
 import timeweave
+from timeweave.bench.judge import AMPLE_S
 from timeweave.model.topology import Topology
 from timeweave.testbed import api
 
@@ -26,7 +27,8 @@ def launch(module: str, topology: Topology, slowdown: float) -> Any:
         path = Path(folder, "report.json")
         command = [sys.executable, "-m", module, *sys.argv[1:], f"--as-rank={path}"]
         with api.up(topology, Path(folder, "state"), slowdown=slowdown) as bed:
-            if any(bed.launch(command, env={"OMP_NUM_THREADS": "1"}).wait(LONGEST_S).values()):
+            env = {"OMP_NUM_THREADS": "1", "TIMEWEAVE_TIMEOUT_S": str(AMPLE_S)}
+            if any(bed.launch(command, env=env).wait(LONGEST_S).values()):
                 raise click.ClickException("a rank failed")
         return json.loads(path.read_text())
 

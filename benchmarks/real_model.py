@@ -21,6 +21,7 @@ import click
 import msgspec
 
 from benchmarks.clusters import leaf_spine
+from timeweave.bench.judge import AMPLE_S
 from timeweave.bench.table import align
 from timeweave.model.topology import Topology
 from timeweave.testbed import api
@@ -43,7 +44,10 @@ def cluster(factor: float) -> Topology:
 def train(bed: api.Testbed, flags: list[str]) -> dict[str, list[float]]:
     """Each backend's step times."""
     with tempfile.TemporaryFile("w+") as output:
-        with bed.launch([sys.executable, str(EXAMPLE), "--json", *flags], stdout=output) as launch:
+        command = [sys.executable, str(EXAMPLE), "--json", *flags]
+        with bed.launch(
+            command, env={"TIMEWEAVE_TIMEOUT_S": str(AMPLE_S)}, stdout=output
+        ) as launch:
             if any(launch.wait().values()):
                 raise click.ClickException("a rank failed, or the backends' losses differ")
         output.seek(0)

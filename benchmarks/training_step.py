@@ -25,6 +25,7 @@ from scipy.sparse import csgraph, csr_array
 
 from benchmarks.clusters import leaf_spine
 from benchmarks.training_rank import RANKS_PER_HOST, Layout, step_calls
+from timeweave.bench.judge import AMPLE_S
 from timeweave.bench.table import align
 from timeweave.model.mix import Call, Mix
 from timeweave.model.topology import Topology
@@ -95,7 +96,8 @@ def run(bed: api.Testbed, backend: str, unit_bytes: int, steps: int) -> tuple[fl
     """The time to make all groups, and that of each step."""
     with tempfile.TemporaryDirectory() as folder:
         arguments = map(str, (backend, unit_bytes, steps, folder))
-        with bed.launch([sys.executable, "-m", "benchmarks.training_rank", *arguments]) as launch:
+        command = [sys.executable, "-m", "benchmarks.training_rank", *arguments]
+        with bed.launch(command, env={"TIMEWEAVE_TIMEOUT_S": str(AMPLE_S)}) as launch:
             if failed := [rank for rank, code in launch.wait().items() if code]:
                 raise click.ClickException(f"ranks {failed} failed on {backend}")
         spans = np.array([json.loads(path.read_text()) for path in Path(folder).iterdir()])
