@@ -73,6 +73,10 @@ A trial can fail for a reason of its own, such as a port that the first worker h
 Whether an unnamed variable will matter in a later step cannot be known without making that step. A resume then equals a restart from a checkpoint file.
 `counter_that_matters_later` in `tests/torch_backend/job/habits.py` shows that the trial leaves such a program alone, and that a later failure stops it.
 
+A tester, which is a model, found that the first check compared too little. Nothing that is named depends on an unnamed moving average, or on a probe that plain SGD trains, so both began again with no error.
+So did the rate of an unnamed SGD that steps only now and then. Refusing all of these would also refuse a wrapper that saves copies, and a rate that is derived from the step's number.
+Their digests are therefore compared with the image. An unnamed module counts only if the step changes it, since a copy that is filled before each use is stale in between.
+
 ## Smaller decisions
 
 - **Unfinished reductions.** FSDP keeps unreduced gradients in private buffers, and DDP a list of used parameters. 0.6.0 saved one kind, refused another, and replayed the third by a pass that added nothing.
@@ -85,4 +89,10 @@ Whether an unnamed variable will matter in a later step cannot be known without 
 
 ## The storm that gave other bits
 
-STORMS
+One storm of the prototype, with pairs of kills and pauses, gave other bits. It kept no log. Two causes are possible, and neither has been shown to be the one:
+
+- A process's first `exp` on two threads gave other bits in 8 of 3,100 tries, in PyTorch alone, and that program made one before `Job()`. A later try on busy cores gave none in 1,000. Importing `Job` now makes a first `exp` on one thread.
+- The prototype's worker began its first step before the supervisors had agreed that all ranks' checkpoints were of one step. It now waits.
+
+`python -m tests.torch_backend.job.storm` keeps each storm's log. At the commit "Keep the storms to faults that an unshaped testbed has", seeds 1 to 20 made 320 faults on five busy cores.
+All 36,000 digests had the bits of a run with no `Job`, and every process ended with 0. Four storms lost both copies of a shard, and went on from a checkpoint on disk.

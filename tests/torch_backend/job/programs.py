@@ -319,3 +319,33 @@ def awaits_a_drain(job, must_move=False):
 
 def leaves_host_a(job):
     awaits_a_drain(job, must_move=True)
+
+
+def die_together(is_doomed):
+    """A supervisor is stopped first, so that it cannot resume its worker when the other dies."""
+    if is_doomed:
+        os.kill(run.supervisor, signal.SIGSTOP)
+    try:
+        dist.barrier()
+    finally:
+        if is_doomed:
+            os.kill(run.supervisor, signal.SIGKILL)
+
+
+def loses_both_copies(job):
+    """Its checkpoint is of step 0. While it makes the lost steps again, a call fails."""
+    restores = run.folder / f"{run.name} restores"
+
+    def restore():
+        with restores.open("a") as file:
+            file.write("r")
+        return 0
+
+    for step in count(job, 32, restore=restore):
+        is_again = restores.stat().st_size > dist.get_world_size()
+        if "plain" not in run.name:
+            if step == 30:
+                die_together(HOST in "ac")
+            if step == 26 and is_again and is_first_time("failure"):
+                dist.group.WORLD.timeweave.abort("a test")
+    say("again", is_again)

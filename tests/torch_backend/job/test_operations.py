@@ -71,3 +71,10 @@ def test_the_example_goes_on_exactly_from_its_checkpoint(bed, tmp_path):
     command += ["--checkpoints", tmp_path, "--every", 4]
     whole, rest = (run(bed, tmp_path, command, hosts=list("abc"), spares=1) for _ in range(2))
     assert rest.startswith("step 4 ") and whole.endswith(rest.replace(" (state loaded)", ""))
+
+
+def test_a_job_that_lost_both_copies_goes_on_from_its_checkpoint_and_outlives_more(bed, tmp_path):
+    names = [f"programs:loses_both_copies:{way}" for way in ("plain", "job")]
+    plain, struck = launch(bed, tmp_path, names, ranks=4, spares=2).values()
+    assert_same_bits(struck, plain)
+    assert struck.codes == [-9, 0, -9, 0, 0, 0] and struck.lines("again") == ["True"] * 4

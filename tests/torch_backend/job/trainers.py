@@ -587,3 +587,49 @@ class SumsByIndexOnSeveralThreads(Trainer):
         torch.set_num_threads(2)
         rows = self.model(torch.randn(3, 4))[torch.randint(3, (20_000,))]
         (rows * torch.randn(20_000, 4)).mean().backward()
+
+
+@stopped
+class LeavesItsAverageUnnamed(Trainer):
+    def prepare(self):
+        self.average = torch.optim.swa_utils.AveragedModel(self.model)
+
+    def apply(self, number):
+        super().apply(number)
+        self.average.update_parameters(self.model)
+
+
+@stopped
+class LeavesAProbeUnnamed(Trainer):
+    """Nothing that is named depends on it, and the trial's step does not change it."""
+
+    def prepare(self):
+        self.probe = torch.ones(4, requires_grad=True)
+        self.probes = torch.optim.SGD([self.probe], 0.1)
+
+    def change(self):
+        self.probe.square().sum().backward()
+        self.probes.step()
+
+
+@stopped
+class LowersTheRateOfAnUnnamedSgd(LeavesPlainSgdUnnamed):
+    def apply(self, number):
+        if number % 4 == 3:
+            super().apply(number)
+            self.optimizer.param_groups[0]["lr"] /= 2
+
+
+@carried
+class FillsUnnamedCopiesBeforeTheirUse(Trainer):
+    teacher_is_loaded = False
+
+    def prepare(self):
+        self.evaluated, self.teacher = copy.deepcopy(self.model), nn.Linear(4, 4)
+
+    def compute(self, number):
+        if not self.teacher_is_loaded:
+            self.teacher_is_loaded = nn.init.ones_(self.teacher.weight) is not None
+        if number % 5 == 1:
+            self.evaluated.load_state_dict(self.model.state_dict())
+        self.model(self.teacher(torch.randn(3, 4)).detach()).pow(3).sum().backward()

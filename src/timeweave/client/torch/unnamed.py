@@ -1,0 +1,109 @@
+"""The optimizers, schedulers, scalers and weights that a program has made but not named.
+
+Their loss need not show in the named state: nothing there depends on a moving average. So they are
+refused, or their digests are checked with the image. They are never saved.
+"""
+
+from __future__ import annotations
+
+import gc
+import weakref
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+from xxhash import xxh3_64
+
+from timeweave.client.torch.layers import Layers
+from timeweave.client.torch.pickling import to_pieces
+from timeweave.errors import InputError, StateError
+
+STEPPED = Optimizer, LRScheduler, torch.amp.GradScaler
+
+Found = list[weakref.ref]
+
+
+def find_objects() -> Found:
+    """Those kinds, and modules, if they are younger than the last `gc.freeze()`."""
+    gc.collect()
+    kinds = (*STEPPED, nn.Module)
+    return [weakref.ref(it) for it in gc.get_objects() if issubclass(type(it), kinds)]
+
+
+def alive(found: Found) -> list[Any]:
+    return [it for each in found if (it := each()) is not None]
+
+
+class Unnamed:
+    """`reached` has, by id, each object whose `state_dict` is part of the named state."""
+
+    def __init__(self, found: Found, reached: Mapping[int, Any], layers: Layers) -> None:
+        objects, self._layers = alive(found), layers
+        self._optimizers = [it for it in objects if isinstance(it, Optimizer)]
+        self._stepped = [
+            it for it in objects if isinstance(it, STEPPED) and not _is_covered(it, reached)
+        ]
+        self._modules = [weakref.ref(it) for it in objects if isinstance(it, nn.Module)]
+        self._digests: dict[int, int] = {}  # of their weights, as last seen
+
+    def refuse_stepped(self) -> None:
+        """Raises StateError, unless they have no state, like plain SGD or a scaler that is off."""
+        for it in self._stepped:
+            if isinstance(it, Optimizer):
+                has_state = any(vars(it).get("state", {}).values())
+            else:
+                has_state = isinstance(it, LRScheduler) or it.is_enabled()
+            if has_state:
+                kind = type(it).__name__
+                raise StateError(f"the program's {kind} is not in the state: name it in steps()")
+
+    def digest_trained(self) -> list[int]:
+        """Of unnamed optimizers' settings, and of what any optimizer trains outside the modules."""
+        named = self._named_ids()
+        groups = [group for it in self._optimizers for group in _groups(it)]
+        weights = {id(it): it for group in groups for it in group["params"] if id(it) not in named}
+        settings = [
+            [(key, it) for key, it in group.items() if isinstance(it, int | float | tuple | Tensor)]
+            for optimizer in self._stepped
+            for group in _groups(optimizer)
+        ]
+        return sorted(map(_digest, [*weights.values(), *settings]))
+
+    def digest_changed(self) -> list[int]:
+        """Of the weights of unnamed modules that have changed since the last call.
+
+        One that has not may be a copy that the program fills anew before each use.
+        """
+        named = self._named_ids()
+        tables = (vars(it).get("_parameters", {}) for it in alive(self._modules))
+        weights = {id(it): it for table in tables for _, it in table.items() if it is not None}
+        before = self._digests
+        self._digests = {key: _digest(it) for key, it in weights.items() if key not in named}
+        return sorted(it for key, it in self._digests.items() if before.get(key, it) != it)
+
+    def _named_ids(self) -> set[int]:
+        return {id(it) for layer in self._layers.all() for _, it in layer._parameters.items()}
+
+
+def _groups(it: Any) -> Iterable[dict[str, Any]]:
+    return vars(it).get("param_groups", ())
+
+
+def _is_covered(it: Any, reached: Mapping[int, Any]) -> bool:
+    """A wrapper, such as ZeRO, is covered if the optimizer inside it is."""
+    inner = vars(it).values() if isinstance(it, Optimizer) else ()
+    return id(it) in reached or any(isinstance(x, Optimizer) and id(x) in reached for x in inner)
+
+
+def _digest(value: Any) -> int:
+    """0 for a tensor that holds no values, such as a lazy one or one that FSDP has freed."""
+    digest = xxh3_64()
+    try:
+        for piece in to_pieces(value):
+            digest.update(piece.data)
+    except (InputError, RuntimeError):
+        return 0
+    return digest.intdigest()
