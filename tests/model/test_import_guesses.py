@@ -145,6 +145,42 @@ def test_a_zone_is_not_taken_for_a_switch_if_unknown_labels_divide_it(read):
     assert switches_of_hosts(links) == LEAVES
 
 
+@pytest.mark.parametrize(
+    "fabric",
+    [
+        "topology.nebius.com/gpu-cluster-id",
+        "backend.coreweave.cloud/fabric",
+        "oci.oraclecloud.com/rdma.hpc_island_id",
+    ],
+)
+def test_nor_is_a_whole_fabric(read, fabric):
+    whole = {fabric: lambda _: "all"}
+    links, error = read(cloud("example.com/pod", "example.com/tor", **whole), *RATES)
+    assert links is None and "example.com/tor (4 values)" in error
+    for leaf in "topology.kubernetes.io/rack", "ib.coreweave.cloud/leafgroup":
+        links, _ = read(cloud("example.com/pod", leaf, **whole), *RATES)
+        assert switches_of_hosts(links) == LEAVES
+
+
+@pytest.mark.parametrize("null", ["", "~", "null", "NULL"])
+def test_no_spelling_of_null_names_a_switch(read, null):
+    document = json.loads(cloud("topology.nebius.com/tier-2", "topology.nebius.com/tier-1"))
+    links, _ = read(yaml.safe_dump(document | {"kind": "List"}).replace("leaf3", null), *RATES)
+    assert switches_of_hosts(links) == LEAVES | {f"g{n}": "spine1" for n in range(12, 16)}
+
+
+@pytest.mark.parametrize("has_libyaml", [True, False])
+def test_a_list_that_python_wrote_may_have_aliases(read, monkeypatch, has_libyaml):
+    if not has_libyaml:
+        monkeypatch.delattr(yaml, "CBaseLoader", raising=False)
+    document = json.loads(cloud("topology.nebius.com/tier-2", "topology.nebius.com/tier-1"))
+    spec = {"taints": []}
+    text = yaml.safe_dump(
+        {"kind": "List", "items": [n | {"spec": spec} for n in document["items"]]}
+    )
+    assert "*id001" in text and switches_of_hosts(read(text, *RATES)[0]) == LEAVES
+
+
 @pytest.mark.parametrize(("dump", "mebibytes"), [(json.dumps, 65), (yaml.safe_dump, 1.1)])
 def test_a_list_of_nodes_may_be_larger_than_other_files(read, dump, mebibytes):
     document = json.loads(cloud("topology.nebius.com/tier-2", "topology.nebius.com/tier-1"))
@@ -156,7 +192,7 @@ def test_a_list_of_nodes_may_be_larger_than_other_files(read, dump, mebibytes):
 @pytest.mark.parametrize(
     ("rest", "problem"),
     [
-        ("items: &a [*a]", "line 2: an alias"),
+        ("items: &a [*a]", "line 2: an entry contains itself"),
         ("items: " + "[" * 200, "nests more than"),
         ("items: []\nitems: []", "'items' appears twice"),
         ("items: []\n---\nitems: []", "2 YAML documents"),

@@ -14,6 +14,11 @@ from timeweave.model.documents import first_repeat, require
 MAX_YAML_BYTES = 1 << 20
 MAX_YAML_VALUES = 2_000_000  # once aliases are followed
 MAX_DUMP_DEPTH = 100
+NULLS = "", "~", "null", "Null", "NULL"
+
+
+class _Alias(Exception):
+    """Only `parse_yaml` limits what an alias may expand to."""
 
 
 class _Loader(yaml.SafeLoader):
@@ -46,13 +51,17 @@ def parse_yaml(data: bytes) -> Any:
 
 
 def parse_yaml_dump(text: str) -> Any:
-    """For a program's output, which may be large. It has no aliases, and its values are text."""
+    """For a program's output, which may be large. Its values are text, or None.
+
+    A text with aliases has the limits of `parse_yaml`.
+    """
 
     def value(event: yaml.Event, depth: int) -> Any:
         line = f"line {event.start_mark.line + 1}" if event.start_mark else "a line"
         if isinstance(event, yaml.ScalarEvent):
-            return None if event.value == "null" and event.implicit[0] else event.value
-        require(isinstance(event, yaml.CollectionStartEvent), f"{line}: an alias is not expected")
+            return None if event.value in NULLS and event.implicit[0] else event.value
+        if isinstance(event, yaml.AliasEvent):
+            raise _Alias
         require(depth < MAX_DUMP_DEPTH, f"{line}: it nests more than {MAX_DUMP_DEPTH} deep")
         items = []
         while not isinstance(inner := next(events), yaml.CollectionEndEvent):
@@ -64,9 +73,13 @@ def parse_yaml_dump(text: str) -> Any:
             raise InputError(f"{line}: the key {first_repeat(keys)!r} appears twice")
         return mapping
 
-    with _errors_explained():
-        events = yaml.parse(text, yaml.CBaseLoader)
-        documents = [value(it, 0) for it in events if isinstance(it, yaml.NodeEvent)]
+    try:
+        with _errors_explained():
+            # PyYAML has its fast parser only if it was built with libyaml.
+            events = yaml.parse(text, getattr(yaml, "CBaseLoader", yaml.BaseLoader))
+            documents = [value(it, 0) for it in events if isinstance(it, yaml.NodeEvent)]
+    except _Alias:
+        return parse_yaml(text.encode())
     require(len(documents) == 1, f"it holds {len(documents)} YAML documents, and not one")
     return documents[0]
 

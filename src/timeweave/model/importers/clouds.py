@@ -12,9 +12,15 @@ from timeweave.model.documents import convert, first_repeat, require, unknown
 from timeweave.model.importers.survey import Cable, Survey, brief, natural_order, unused_name
 from timeweave.model.limits import MAX_HOSTS
 
-# These say where a node stands, and not what it is cabled to.
-AREAS = [f"topology.kubernetes.io/{tier}" for tier in ("region", "zone")]
-# The first family that a node has is used. Each lists its labels from the top of the tree down.
+ZONES = [f"topology.kubernetes.io/{tier}" for tier in ("region", "zone")]
+# These say in which zone or fabric a node stands, and not what it is cabled to.
+AREAS = {
+    *ZONES,
+    "oci.oraclecloud.com/rdma.hpc_island_id",
+    *(f"{network}.coreweave.cloud/fabric" for network in ("backend", "ib")),
+    "topology.nebius.com/gpu-cluster-id",
+}
+# The first family that gives more than areas is used. Each lists its labels from the top down.
 LABEL_FAMILIES = (
     [f"fabric.topograph.run/tier-{tier}" for tier in range(7, -1, -1)],
     [
@@ -32,7 +38,7 @@ LABEL_FAMILIES = (
         for network in ("backend", "ib")
     ),
     [f"topology.nebius.com/{tier}" for tier in ("gpu-cluster-id", "tier-3", "tier-2", "tier-1")],
-    [*AREAS, "topology.kubernetes.io/rack"],
+    [*ZONES, "topology.kubernetes.io/rack"],
 )
 NO_VALUE = "no-imds-data"  # what Oracle's labeler writes where it does not know a node's place
 MOST_NAMED_LABELS = 8
@@ -84,11 +90,11 @@ def read_kubernetes(document: Any, labels: Sequence[str]) -> Survey:
     for label in labels:
         if label not in present:
             raise unknown("label", label, present)
-    known = ([it for it in each if it in present] for each in LABEL_FAMILIES)
-    family = labels or next(filter(None, known), [])
+    known = filter(None, ([it for it in each if it in present] for each in LABEL_FAMILIES))
+    family = labels or min(known, key=AREAS.issuperset, default=[])
     unused = "" if labels else _other_groupings(values, family)
     require(
-        labels or (family and not (unused and set(family) <= set(AREAS))),
+        labels or (family and not (unused and AREAS.issuperset(family))),
         "no node has a known label for its switch; name yours with --labels"
         + f". These labels divide the nodes: {unused}" * bool(unused),
     )
@@ -130,7 +136,7 @@ def _other_groupings(nodes: Sequence[Mapping[str, str]], family: Sequence[str]) 
         _groups(enumerate(_place(it, family[: n + 1]) for it in nodes)) for n in range(len(family))
     ]
     counts = {}
-    for label in columns.keys() - {*family, *AREAS}:
+    for label in columns.keys() - {*family, *ZONES}:
         groups = _groups(columns[label].items())
         if 1 < len(groups) < len(columns[label]) and not any(groups <= it for it in tiers):
             counts[label] = len(groups)
