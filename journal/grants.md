@@ -50,6 +50,14 @@ A model also tried it on real processes: three controllers, five agents and a gr
 were killed, and came back on their own disks, older ones or empty ones, while one agent was dead. In six of them, two other agents had been paused through a
 `revoke`, and in three the leader was killed during it. No revoked grant was let in, the good ones worked within 0.5 s of a leader, and the job made 2,900 steps.
 
+A second model replaced hosts, revoked, restored and upgraded from 0.6 on real processes. It found three faults:
+
+- [`revoke` succeeded though the file did not record it](bugs/revoke-misses-the-file.md), so the operator's latest file could revive the grant.
+- The leader replaced a late agent's list unread, though that could be the last record of a revocation. It now reads each list that it has not seen, once.
+- `revoke --hosts-down` failed, and blamed the live hosts, if the operator's word ended a handover. The new list needed time to spread.
+
+It weighed making `grants apply` wait for every silent host. That narrows the second case below without closing it, and after most power cuts would need `--hosts-down`.
+
 ## What no design can close
 
 - A list from the file trusts the hosts that the store's topology and the answering agents name. Suppose that the store went back to other hosts, and that every

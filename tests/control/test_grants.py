@@ -147,7 +147,7 @@ def test_a_revocation_holds_though_the_folder_is_full_and_the_store_is_rolled_ba
 
     with monkeypatch.context() as patch, cluster.running(0, 1):
         patch.setattr(grants_file, "write_durably", full)
-        assert "No space left" in command(cluster.state, "revoke", "bob")
+        assert "No space left" in command(cluster.state, "revoke", "bob", fails=True)
         said = command(cluster.state, "grant", "cy", "-o", cluster.folder / "cy", fails=True)
         assert "No space left" in said and not (cluster.folder / "cy").exists()
     cluster.roll_back()
@@ -245,9 +245,45 @@ def test_an_old_copy_of_the_file_neither_revives_nor_drops_a_grant(cluster):
         saved.write_text(command(old, "grants", "list", "--json"))
         command(old, "grants", "apply", saved)
         assert names_in(saved) == ["ann", "cy", "di"]
-        assert "has no grant to cy" in command(old, "revoke", "cy")
+        assert "has no grant to cy" in command(old, "revoke", "cy", fails=True)
         command(cluster.state, "grants", "apply", "--prune")
         assert list(map(admits, (cluster.ann, cluster.bob, cy, di))) == [True, False, False, False]
+
+
+def test_revoke_is_not_done_until_the_file_says_so(cluster):
+    elsewhere = copy_of(cluster.state, cluster.folder / "elsewhere")
+    (elsewhere.path / GRANTS_FILE).unlink()
+    with cluster.running(0, 1, 2):
+        said = command(elsewhere, "revoke", "bob", fails=True)
+        assert "could undo that" in said and not admits(cluster.bob)
+        command(cluster.state, "revoke", "bob")
+        (elsewhere.path / GRANTS_FILE).write_text(command(elsewhere, "grants", "list", "--json"))
+        command(elsewhere, "revoke", "bob")
+    shutil.rmtree(cluster.folder / "data")
+    cluster.keepers.restart(0, 1, 2)
+    with cluster.running(0, 1, 2):
+        command(cluster.state, "grants", "apply")
+        assert (admits(cluster.bob), admits(cluster.ann)) == (False, True)
+
+
+def test_an_agent_that_was_silent_while_an_old_file_was_applied_ends_its_revoked_grants(cluster):
+    cluster.revoke_bob(0, 1)
+    cluster.roll_back()
+    with cluster.running(2):
+        command(cluster.state, "grants", "apply")
+        with cluster.keepers.awake(0):
+            assert (admits(cluster.bob), admits(cluster.ann)) == (False, True)
+            eventually(lambda: cluster.keepers[2].grants.revocation(cluster.bob.token("api")))
+
+
+def test_one_revoke_is_enough_once_dead_hosts_have_left_the_topology(cluster):
+    with cluster.service.running():
+        with cluster.keepers.awake(0, 1, 2):
+            assert admits(cluster.bob)
+        cluster.apply_hosts(2, 3, 4)
+        with cluster.keepers.awake(2, 3, 4):
+            command(cluster.state, "revoke", "bob", "--hosts-down")
+            assert not admits(cluster.bob)
 
 
 def test_a_first_grant_does_not_replace_a_list_that_is_lost(cluster):

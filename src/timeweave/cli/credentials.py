@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import time
 from collections.abc import Iterable
 from pathlib import Path
@@ -44,7 +43,8 @@ def _spread(service: Service, info: GrantsInfo, hosts_down: bool = False) -> Gra
         time.sleep(LOOK_S)
         info = service.call("GET", api.PATH, into=GrantsInfo)
     if hosts_down and not info.confirmed:
-        info = service.call("POST", api.HOSTS_DOWN_PATH, into=GrantsInfo)
+        # That may end a handover, which makes a new list.
+        return _spread(service, service.call("POST", api.HOSTS_DOWN_PATH, into=GrantsInfo))
     return info
 
 
@@ -113,31 +113,35 @@ def grant(service: Service, name: str, output: Path, file: Path | None) -> None:
 def revoke(service: Service, name: str, file: Path | None, hosts_down: bool) -> None:
     """Withdraw every folder that has been granted under NAME, and end its running launches.
 
-    It succeeds once half of the hosts know, after which no restart or restore undoes it. A later
-    grant under the same name works.
+    It succeeds once the file and half of the hosts know, after which no restart or restore undoes
+    it. A later grant under the same name works.
     """
     path, identity = file or service.state.path / GRANTS_FILE, service.state.identity
     check_name(name)
     listed = grants_file.GrantsFile(identity, [])
-    with contextlib.suppress(InputError):  # nothing about the file may hold up a revocation
+    trouble = f"{path} has no grant to {name}"
+    try:
         listed = grants_file.read(path, identity)
+    except InputError as error:  # nothing about the file may keep the controllers from hearing
+        trouble = str(error)
     own = [each for each in (*listed.allowed, *listed.revoked) if named_in(each) == name]
-    trouble = _note_revoked(path, identity, own) if own else ""
+    if own:
+        _note_revoked(path, identity, own)
     try:
         request = api.Revoke(name, own)
         info = service.call("POST", api.REVOCATIONS_PATH, request, into=GrantsInfo)
     except TimeweaveError as error:
         raise TimeweaveError(f"{name} is not known to be revoked: {error}") from None
     revoked = [each for each in info.revoked if named_in(each) == name]
-    if own:
-        trouble = _note_revoked(path, identity, revoked)
-    if trouble or not own:
-        click.echo(
-            f"{trouble or f'{path} has no grant to {name}'}. Run this again with the --file that "
-            f"has, so that {APPLY} can never bring it back",
-            err=True,
+    trouble = _note_revoked(path, identity, revoked) if own else trouble
+    info = _spread(service, info, hosts_down)
+    if trouble:
+        raise TimeweaveError(
+            f"the controllers now refuse {name}, but after a restore {APPLY} could undo that: "
+            f"{trouble}. Run this again where your file of grants can be written. If it is lost, "
+            "save the output of `timeweave grants list --json` as the file"
         )
-    _require_gone(_spread(service, info, hosts_down), revoked, name)
+    _require_gone(info, revoked, name)
     service.show({"revoked": name, "grants": revoked}, f"revoked so far: every grant to {name}")
 
 

@@ -92,6 +92,12 @@ class Keeping:
         old = self.remembered()
         self.adopt(_listed(allowed, (*old.revoked, *revoked), (*old.keepers, present)))
 
+    def keep_out(self, revoked: Iterable[str]) -> None:
+        """Add revocations that a host remembers. They count as older than the list's own."""
+        if grants := self.grants:
+            older = [grant for grant in revoked if not grants.has_revoked(grant)]
+            self.adopt(_listed(grants.allowed, (*older, *grants.revoked), grants.keepers))
+
     def hand_over(self, present: str) -> None:
         """Rule 3."""
         if (grants := self.grants) and present and grants.keepers != (present,):
