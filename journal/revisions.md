@@ -41,8 +41,10 @@ If 0.6's previous version has the same request as the job's present one, it may 
 
 ## The cost
 
-`rollback JOB` no longer undoes a `topology apply`. It undoes the last submit, and `--to` the present revision brings back the schedules from before the topology.
-It pins the schedules that the submit got, which may be slower on a later topology than their replans were. A submit frees the job again.
+`rollback JOB` no longer undoes a `topology apply`. At first it then undid the last submit, so a script of 0.6 that meant the topology would have changed the job's workload.
+It is now refused if the job has had both a new topology and new schedules since its present revision, and prints both `--to` commands. Which of them caused the
+replan is never asked, since that was the old guess. So a drain's replan beside a harmless topology is refused too. `--to` the present revision brings back the schedules from before the topology.
+A rollback pins the schedules that the submit got, which may be slower on a later topology than their replans were. A submit frees the job again.
 A submit's groups can no longer be copied to another job by a hash.
 
 ## Checks

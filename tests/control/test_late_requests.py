@@ -184,7 +184,12 @@ def test_a_rollback_undoes_the_last_submit_whatever_was_replanned(service, chang
             submits.append(service.submit("train", size=2 * SIZE))
         assert service.settle()["train"].version not in versions
     is_drained = "drain" in changes
+    words = ["schedule", "rollback", "train"]
+    if "apply" in changes.rpartition("submit")[2]:  # the operator may mean to undo that
+        said = service.command(*words, fails=True)
+        assert all(f"`--to {it.revision}`" in said for it in submits[-2:])
+        words += ["--to", str(submits[-2].revision)]
     for _ in range(2):
-        job = service.command("schedule", "rollback", "train")
+        job = service.command(*words)
         assert job["version"] == (versions[-1] if is_drained else submits[-2].version)
         assert (job["returned_to"], bool(job["replanned"])) == (submits[-2].revision, is_drained)

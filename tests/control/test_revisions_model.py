@@ -54,6 +54,7 @@ class Model:
         self.asked = {"a": {}, "b": {}}  # by job and number
         self.listed, self.now, self.collected = {}, {}, set()
         self.undo = {}  # by job, the revisions that a plain rollback may name
+        self.rewired = set()  # the jobs that have had a new topology since their last revision
         self.topology, self.drained, self.seen = fabric(), set(), Counter()
 
     def revisions(self, name):
@@ -75,6 +76,7 @@ class Model:
         elif job.pin or self.listed[name, number - 1].kind != "submit":
             self.undo[name].add(number - 1)  # if its pins have changed
         assert job.previous_revision in self.undo[name]
+        self.rewired.discard(name)
         self.undo[name] = {job.previous_revision}
         self.asked[name][number] = self.now[name] = asked
         self.listed[name, number] = listed = self.revisions(name)[number]
@@ -135,7 +137,9 @@ class Model:
             request = Rollback(job=name, to=to)
             job = self.service.call("POST", "/v1/schedules/rollback", request, into=JobInfo)
         except Refused as refusal:
-            if (name, number) in self.collected:
+            if "a new topology and new schedules" in str(refusal):
+                assert to is None and name in self.rewired
+            elif (name, number) in self.collected:
                 assert "collected" in str(refusal)
             elif asked:
                 is_gone = any(word in str(refusal) for word in (*self.drained, "lacks"))
@@ -172,6 +176,7 @@ class Model:
     def rewire(self, _):
         self.topology = fabric(self.draw.randint(2, 3), self.draw.randint(2, 3))
         apply(self.service, self.topology)
+        self.rewired.update(self.now)
 
     def slow_a_link(self, _):
         link, factor = self.draw.randrange(len(self.topology.rate)), self.draw.choice([0.3, 1.0])

@@ -126,7 +126,19 @@ def test_a_rollback_undoes_the_submit_after_a_drain_and_a_topology_that_changed_
     for hold in holds:
         hold.unlink()
     assert bad != (now := settled(service).version) and (overlaps or now == drained)
+    words, to = ("schedule", "rollback", "train"), str(settled(service).revision - 1)
+    assert f"undo it with `--to {to}`" in service.command(*words, fails=True)
     service.call("POST", "/v1/drains", Drain("s0", undo=True))
+    assert service.command(*words, "--to", to)["version"] == good
+
+
+def test_a_topology_that_leaves_a_job_its_schedule_does_not_stop_a_plain_rollback(service):
+    apply(service, topology := fabric(racks=3))
+    good, bad = (service.submit("train", size=n * SIZE, hosts=HOSTS).version for n in (1, 2))
+    faster = msgspec.json.decode(topology.to_json())
+    next(link for link in faster["links"] if link["from"] not in ("spare", *HOSTS))["gbps"] *= 2
+    service.call("PUT", "/v1/topology", faster)
+    assert settled(service).version == bad
     assert service.command("schedule", "rollback", "train")["version"] == good
 
 

@@ -274,7 +274,8 @@ class Assignments:
             previous = job.present_revision
         history = (*(old for old in job.history if old != answer.version), answer.version)
         job = replace(job, answer=answer, requests=(), history=history[-MAX_HISTORY:])
-        number = catalog.revisions.append(name, revision)
+        since = self._cluster.settings.topology_since
+        number = catalog.revisions.append(name, replace(revision, topology_since=since))
         catalog.put_job(name, replace(job, present_revision=number, previous_revision=previous))
 
     def _conditions(

@@ -13,7 +13,7 @@ from timeweave.control.planning.jobs import check_name, subject_of
 from timeweave.control.planning.pins import carrying
 from timeweave.control.planning.submits import Outcome, Submits
 from timeweave.control.state.changes import Change
-from timeweave.control.state.job import Answer, Job, Request, Return, Revision
+from timeweave.control.state.job import Answer, Job, Request, Return, Revision, row_of
 from timeweave.control.state.records import (
     Demand,
     Pin,
@@ -111,12 +111,30 @@ class Choices(Desk):
         return change.once(subject_of(name), lambda: ask(cause))
 
     def _previous(self, name: str) -> int:
+        self._require_plain_undo(name)
         if number := self._jobs.previous(name):
             return number
         if self._versions.revisions(name):
             cause = f"the job {name!r} has no earlier revision that a rollback would return to"
             raise Refused(f"{cause}: see `job revisions`, and name one with `--to`", 409)
         raise Refused(f"the job {name!r} has no earlier revision", 409)
+
+    def _require_plain_undo(self, name: str) -> None:
+        """After a new topology and a replan, the operator may mean to undo either change."""
+        job = self._catalog.jobs.get(name, Job())
+        present = self._catalog.revisions.get(row_of(name, job.present_revision))
+        if not present or job.requests or (present.back and present.back.is_undo):
+            return
+        is_newer = self._cluster.settings.topology_since > present.topology_since
+        if is_newer and job.answer.versions != present.answer.versions:
+            number, previous = job.present_revision, job.previous_revision
+            raise Refused(
+                f"the job {name!r} has had a new topology and new schedules since revision "
+                f"{number}: return to that one's schedules with `--to {number}`"
+                + f", or undo it with `--to {previous}`"
+                * bool(previous),
+                409,
+            )
 
     async def _to_version(self, asked: Rollback, change: Change) -> JobInfo:
         """A version names one schedule, and never a submit's other groups."""

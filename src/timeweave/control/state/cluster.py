@@ -102,6 +102,7 @@ class ClusterState:
             wirings=(*earlier[1 - KEPT_WIRINGS :], wiring),
             files=(*settings.files[1 - KEPT_FILES :], file),
             first_base=first_base(settings, wiring.address_base),
+            topology_since=settings.revision + 1,
             **drains.carried_over(self.topology, topology, settings),
         )
         follow = Recabling(self.topology, topology).follow

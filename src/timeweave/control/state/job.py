@@ -91,6 +91,7 @@ class Revision(msgspec.Struct, frozen=True):
     chosen: bool = False  # an operator chose its lead, so no other schedule may stand in
     back: Return | None = None
     gap: str = ""  # why its request is not known
+    topology_since: int = 0  # as in the cluster's settings when it was made
 
 
 class Job(msgspec.Struct, frozen=True):

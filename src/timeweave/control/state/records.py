@@ -283,6 +283,7 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     opened_cables: tuple[NamedLink, ...] = ()  # likewise: those that their pair's drain spares
     files: tuple[str, ...] = ()  # of the latest topologies, ending with the present one
     first_base: str = ""  # where addresses start again at the end of their network
+    topology_since: int = 0  # the `revision` that brought the present topology
 
     @property
     def drained_nodes(self) -> tuple[str, ...]:
