@@ -43,8 +43,26 @@ So the record keeps one quorum for each generation since the last that every ran
   told the last rank to give up that too few had come. So it is given from the first time that it decides.
 
 **What it costs.** A job that loses half of its hosts, or `min_size` ranks, between the controllers' stop and their first heartbeats must be launched again. In 0.6 it went on if the
-lost hosts' agents were back. No rule can allow that and be safe, as [the bug's file](bugs/copied-cache-goes-on-twice.md) shows. `min_size` is an argument of each reform, so the controllers
-take the absent ranks to have the same value as those that ask. Requiring it in `connect()` would close that too, but would break every program that passes it to `reform()`.
+lost hosts' agents were back. No rule can allow that and be safe, as [the bug's file](bugs/copied-cache-goes-on-twice.md) shows.
+
+## Three ways that were left
+
+A second model read the rules, and looked for the facts that they still guessed.
+
+**A successor on the same host counted as proof that a process had ended.** [That let a launch go on twice](bugs/namesake-ends-a-live-rank.md), and is closed.
+
+**The absent ranks were taken to pass the same `min_size` as those that ask.** Let rank 0 of four go on alone with `min_size=1`, and roll back. If the others pass none, they see
+just what they would see had rank 0 crashed while the controllers were down. So one of the two sides must be refused with no knowledge of the other.
+
+| Option | Outcome |
+|---|---|
+| After a start, take every silent rank to have gone on alone | One host that dies while the controllers restart ends any job outside `run` |
+| Store the value at the reform that uses it | The rollback loses it |
+| The launch fixes the least value when it begins | Chosen. Every record of the launch has it. A program that passes it only to `reform()` must now pass it to `connect()` too, and its minority is refused with that advice |
+
+**Every rank is replaced while the old processes live.** To the old ones, a rollback then looks like a plain restart, which they must outlive. Refusing the new ones would gain nothing,
+since the same processes under a new launch id must be accepted. They are a new launch: they take no state from the old members, and their steps are numbered 10^12 further on.
+`test_processes_that_replace_every_rank_share_no_step_with_the_old_ones` holds that.
 
 ## How a backup outranks the other disks
 

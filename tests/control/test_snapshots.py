@@ -6,7 +6,8 @@ from contextlib import contextmanager
 
 import pytest
 
-from tests.control.conftest import ScriptedService
+from benchmarks.clusters import leaf_spine
+from tests.control.granting import Unplanned
 from tests.waiting import eventually
 from timeweave.control.groups import generations, rendezvous
 from timeweave.control.groups.attendance import Attendance
@@ -22,15 +23,16 @@ TOO_FEW = "which may be alive"
 class Launch:
     """One process on each of four hosts. Only they remember anything, and no agent does."""
 
-    def __init__(self, folder):
-        self.service, self.entered, self.attempts = ScriptedService(folder), {}, 0
+    def __init__(self, folder, min_size):
+        self.service, self.entered, self.attempts = Unplanned(folder, leaf_spine(1, 8, 1)), {}, 0
+        self.folder, self.hosts = folder, [host.name for host in self.service.topology.hosts]
         with self.service.running():
-            assert self.go_on(0, 1, 2, 3) is True
+            assert self.go_on(0, 1, 2, 3, launch_min_size=min_size) is True
 
     def beat(self, *hosts, listing=None):
         """Their agents list them as "working", "failed" or "exited", or list nothing."""
         for host in hosts:
-            beat = Heartbeat(Registration(self.service.hosts[host], 1, "127.0.0.1", 1), Counters())
+            beat = Heartbeat(Registration(self.hosts[host], 1, "127.0.0.1", 1), Counters())
             if listing:
                 its, has_exited = self.entered[host], listing == "exited"
                 place = "g" + EXITED * has_exited, its.generation, (host,)
@@ -38,8 +40,11 @@ class Launch:
                 beat.holdings = [Holding(*place, **known, launch=its.launch)]
             self.service.call("POST", "/v1/agents/heartbeat", beat)
 
-    def go_on(self, *ranks, deaf=(), new=(), **fields):
-        """True, or why not. The `deaf` miss their admission, and the `new` replace their ranks."""
+    def go_on(self, *ranks, deaf=(), new=(), in_place_under=0, **fields):
+        """True, or why not. The `deaf` miss their admission, and the `new` replace their ranks.
+
+        Those are on other hosts, unless they are `in_place_under` the agent with that incarnation.
+        """
         self.attempts += 1
         self.coming = set(ranks) - set(new)  # a reform waits for these, and for no others
         admitted, anchors = {}, {}
@@ -48,8 +53,9 @@ class Launch:
             its = None if rank in new else self.entered.get(rank)
             last = {"generation": its.generation, "epoch": its.epoch} if its else {}
             last |= {"anchor": anchors.get(rank), "reaches_anchor": rank in anchors or None}
-            host = self.service.hosts[rank + 4 * (rank in new)]
-            place = f"{rank}.{self.attempts}", host, 1, (rank,), 4
+            agent = in_place_under * (rank in new)
+            host = self.hosts[rank + 4 * (rank in new and not agent)]
+            place = f"{rank}.{self.attempts}", host, agent or 1, (rank,), 4
             join = Join("job", "g", *place, launch_id="id", **last, **fields)
             answer = Controllers(self.service.state).call("POST", PATH, join, into=Answer)
             anchors[rank] = answer.anchor
@@ -68,11 +74,11 @@ class Launch:
         return outcome
 
     def put_back(self, name):
-        shutil.rmtree(data := self.service.folder / "data")
-        shutil.copytree(self.service.folder / name, data)
+        shutil.rmtree(data := self.folder / "data")
+        shutil.copytree(self.folder / name, data)
 
     def snapshot(self, name):
-        shutil.copytree(self.service.folder / "data", self.service.folder / name)
+        shutil.copytree(self.folder / "data", self.folder / name)
 
     @contextmanager
     def rolled_back(self):
@@ -85,19 +91,21 @@ class Launch:
 
 
 @pytest.fixture
-def launch(tmp_path, monkeypatch):
+def launch(tmp_path, monkeypatch, request):
+    """Its parameter is the `min_size` with which the ranks connect."""
     monkeypatch.setattr(generations, "GRACE_S", 0.25)
     monkeypatch.setattr(rendezvous, "HEARING_S", 0.25)
     monkeypatch.setattr(rendezvous, "POLL_S", 0.25)
-    launch = Launch(tmp_path)
+    launch = Launch(tmp_path, getattr(request, "param", 0))
     monkeypatch.setattr(Attendance, "awaited", lambda _, record, came, *__: launch.coming - came)
     return launch
 
 
 @pytest.mark.parametrize(
-    ("first", "second", "fields"),
-    [((0, 1), (2, 3), {}), ((0,), (1, 2, 3), {"min_size": 1})],
+    ("launch", "first", "second", "fields"),
+    [(0, (0, 1), (2, 3), {}), (1, (0,), (1, 2, 3), {"min_size": 1})],
     ids=["half", "min_size"],
+    indirect=["launch"],
 )
 def test_the_rest_do_not_go_on_after_a_rollback(launch, first, second, fields):
     with launch.rolled_back():
@@ -107,6 +115,43 @@ def test_the_rest_do_not_go_on_after_a_rollback(launch, first, second, fields):
         assert launch.go_on(*second, **fields) == DOUBTED
         launch.beat(*first, listing="working")
         eventually(lambda: launch.go_on(*second, **fields) == UNKNOWN)
+
+
+@pytest.mark.parametrize(
+    ("launch", "outcomes"),
+    [(0, (TOO_FEW, True)), (1, (True, DOUBTED)), (2, (TOO_FEW, True))],
+    indirect=["launch"],
+)
+def test_one_side_goes_on_though_only_one_rank_passes_min_size(launch, outcomes):
+    with launch.rolled_back():
+        first = launch.go_on(0, min_size=1, launch_min_size=1)
+    with launch.service.running():
+        assert (first, launch.go_on(1, 2, 3)) == outcomes
+
+
+@pytest.mark.parametrize("agent", [1, 2], ids=["same agent", "another machine"])
+def test_a_successor_on_its_host_does_not_prove_that_a_process_has_ended(launch, agent):
+    with launch.rolled_back():
+        assert launch.go_on(0, 1, new=[1], in_place_under=agent, admit=True) == TOO_FEW
+    with launch.service.running():
+        assert launch.go_on(1, 2, 3, admit=True) is True
+
+
+def test_successors_make_up_for_processes_that_were_seen_to_exit(launch):
+    with launch.service.running():
+        launch.beat(1, 2, 3, listing="exited")
+        assert launch.go_on(0, 1, 2, 3, new=[1, 2, 3], in_place_under=1, admit=True) is True
+
+
+def test_processes_that_replace_every_rank_share_no_step_with_the_old_ones(launch):
+    everybody, old = (0, 1, 2, 3), dict(launch.entered)
+    with launch.rolled_back():
+        launch.beat(*everybody)
+        assert launch.go_on(*everybody, new=everybody, admit=True) is True
+    new, launch.entered = launch.entered[0], old
+    with launch.service.running():
+        assert launch.go_on(*everybody, admit=True) is True
+    assert new.committed_step - launch.entered[0].committed_step == generations.RESTART_STEPS
 
 
 def test_a_launch_goes_on_once_though_its_hosts_caches_are_rolled_back_too(launch):

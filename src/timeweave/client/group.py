@@ -136,6 +136,15 @@ def _read_silence(seconds: float | None) -> float:
     )
 
 
+def _read_min_size(ranks: int | None) -> int:
+    name = "TIMEWEAVE_MIN_SIZE" if ranks is None else "min_size"
+    given = (os.environ.get(name) or "0") if ranks is None else ranks
+    with suppress(TypeError, ValueError):
+        if 0 <= (size := int(given if isinstance(given, str) else operator.index(given))) < 1 << 31:
+            return size
+    raise InputError(f"{name} is {given!r}, not a number of ranks")
+
+
 def _read_priority(given: int) -> int:
     with suppress(TypeError):
         if LEAST_PRIORITY <= (priority := int(operator.index(given))) <= MOST_PRIORITY:
@@ -150,6 +159,7 @@ def connect(
     *,
     timeout_s: float | None = None,
     silence_s: float | None = None,
+    min_size: int | None = None,
     state_dir: str | os.PathLike[str] | None = None,
     host: str | None = None,
     job: str | None = None,
@@ -168,6 +178,7 @@ def connect(
     Once all have made a call, it returns or raises within `timeout_s`: TIMEWEAVE_TIMEOUT_S, or else
     30. A call that is planned for over half of that raises at once.
     A host or rank that is silent for `silence_s` is lost: TIMEWEAVE_SILENCE_S, or else 20.
+    No `reform()` lets a minority of under `min_size` ranks go on: TIMEWEAVE_MIN_SIZE, or else none.
     A program that never calls `reform()` may say so, which shortens short calls.
     Where a job's groups share a link, the calls of the one with the higher `priority` go first.
     """
@@ -189,7 +200,11 @@ def connect(
     name = next(name for name in names if name not in taken)
     request = Join(identity.job, name, "", identity.host, 0, identity.ranks, identity.size)
     request = msgspec.structs.replace(
-        request, patience_s=patience_s, silence_s=silence_s, launch_id=identity.launch_id
+        request,
+        patience_s=patience_s,
+        silence_s=silence_s,
+        launch_id=identity.launch_id,
+        launch_min_size=_read_min_size(min_size),
     )
     if _join:  # for `run`
         group = _join(identity, request)
@@ -544,6 +559,7 @@ class Group:
         each lift a restriction, if all who come give them:
 
         - `min_size`: fewer than half of the group may go on, if they number at least so many.
+          The launch must have allowed that, with `connect(min_size=...)`.
         - `discard`: a minority that cannot know whether its last step counts goes on without it,
           though lost ranks may have returned from it. Otherwise this raises OutcomeUnknown.
         """

@@ -74,7 +74,8 @@ class Doubt:
             for agent in stage.cluster.agents.values():
                 agent.cut_s = inf
 
-        programs = stage.launch(self._work, range(len(self.turns)), timeout_s=20)
+        least = self.options.get("min_size", 0)
+        programs = stage.launch(self._work, range(len(self.turns)), timeout_s=20, min_size=least)
         stage.kernel.run(CALL_S - 1)
         stage.cluster.world.after(HEALS_S, heal)
         disturb()

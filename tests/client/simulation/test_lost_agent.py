@@ -296,7 +296,7 @@ def test_a_rank_that_died_in_a_reform_lets_no_fewer_than_min_size_make_a_step(de
             group.barrier()
 
     with staged(8) as stage:
-        programs = stage.launch(work, range(8), timeout_s=20)
+        programs = stage.launch(work, range(8), timeout_s=20, min_size=3)
         stage.kernel.run(2)
         for host in range(3, 8):
             stage.kill(host, programs[host])

@@ -241,7 +241,7 @@ def the_smaller_side_comes_first():
         return group.reform(min_size=1).members
 
     with staged(4) as stage:
-        programs = stage.launch(work, range(4), timeout_s=300)
+        programs = stage.launch(work, range(4), timeout_s=300, min_size=1)
         stage.kernel.run(4)
         stage.cluster.agents["h3"].cut_s = stage.kernel.now()
         found = stage.results(programs[:3])

@@ -178,6 +178,24 @@ class Attendance:
                 away.append(Stray(member, newest, tuple(absent.values())))
         return away
 
+    def ended(self, record: Record, joins: Sequence[Join]) -> set[int]:
+        """The members' ranks whose own process has come, or whose agent took it along.
+
+        A successor on its host is no proof, since another machine may have taken the host's name.
+        But once the member's agent has ended, the process can return only under another, which
+        `history` allows for.
+        """
+        away = (it.member for it in self.away(record, joins, ()))
+        silent = {(each.host, rank) for each in away for rank in each.ranks}
+        own = {(j.host, rank) for j in joins if j.generation >= 0 for rank in j.ranks}
+        return {
+            rank
+            for member in record.membership.members
+            for rank in member.ranks
+            if (member.host, rank) not in silent
+            if (member.host, rank) in own or self._deaths.has_ended(member.incarnation, for_s=0)
+        }
+
     def are_dead(self, members: Sequence[Member], failed: Sequence[Join]) -> bool:
         return len(self._dead(members, failed)) == len(members)
 

@@ -104,6 +104,7 @@ class Record(msgspec.Struct, frozen=True):
     epoch: str = ""  # in which it is known to be current; see `history`
     current_since: int = 0  # the first generation whose subgroups are current too
     unproven: tuple[Quorum, ...] = ()  # that a reform must hold, unless all have entered this
+    min_size: int = 0  # the least minority that the launch allowed when it began; 0 for none
     vacant: tuple[Place, ...] = ()  # under `run`: the places that lack ranks
     seated: dict[
         str, tuple[int, ...]
@@ -358,8 +359,10 @@ def _launch(
             own_reason="no member of its job has come to give it a rank",
         )
     launch_id = launch_id or draw_launch_id(arrivals[0].group)
+    min_size = min(filter(None, (join.launch_min_size for join in arrivals)), default=0)
     if record is None:
-        return msgspec.structs.replace(_next(None, arrivals, -1), launch_id=launch_id)
+        first = _next(None, arrivals, -1)
+        return msgspec.structs.replace(first, launch_id=launch_id, min_size=min_size)
     first_step = ((record.membership.committed_step + 1) // RESTART_STEPS + 1) * RESTART_STEPS
     following = _next(record, arrivals, first_step - 1, settled=False)
     if all(map(record.may_admit, arrivals)):
@@ -371,6 +374,7 @@ def _launch(
         following,
         membership=msgspec.structs.replace(following.membership, launch=min(following.tickets)),
         launch_id=launch_id,
+        min_size=min_size,
         first_generation=following.membership.generation,
         earlier={old: ended for old, ended in earlier if old not in ("", launch_id)},
     )
@@ -545,6 +549,7 @@ def _next(
         has_spares=bool(spare_ranks),
         epoch=record.epoch,
         current_since=record.current_since,
+        min_size=record.min_size,
         vacant=tuple(place for place in places if not present.issuperset(place)),
         seated={j.ticket: j.ranks for j in arrivals if j.spares and j.ticket in moved},
         origins={rank: origin for rank, origin in chain(*origins) if rank != origin},

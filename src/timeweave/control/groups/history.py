@@ -5,7 +5,8 @@ controllers begins an *epoch*, and a record from an earlier epoch may lack later
 the ranks' processes, whose memory no disk restores, can tell:
 
 1. A reform must keep half of its generation's processes, or `min_size`. One that is known to have
-   ended counts as kept. One that is silent does not, even if another process takes its ranks.
+   ended counts as kept. One that is silent does not, even if another process takes its ranks or
+   its host's name. The launch fixes the least `min_size` when it begins, so every record has it.
 2. It must keep as much of the earlier generations, back to the last that every rank entered. So
    no generation makes a step unless half of each earlier one remember that they have left that.
 3. A record from an earlier epoch is *current* once every rank has been seen working in it.
@@ -144,17 +145,23 @@ def _places(record: Record) -> Places:
     return tuple(member.ranks for member in record.membership.members)
 
 
-def _min_size(members: Sequence[Join]) -> int:
-    sizes = [join.min_size for join in members]
+def _min_size(members: Sequence[Join], whole: Record | None) -> int:
+    sizes = [whole.min_size if whole else 0, *(join.min_size for join in members)]
     return max(sizes) if all(sizes) else 0
 
 
 def with_quorums(
-    record: Record, formed: Record, joins: Sequence[Join], ended: Set[int], listings: Listings
+    record: Record,
+    whole: Record | None,
+    formed: Record,
+    joins: Sequence[Join],
+    ended: Set[int],
+    listings: Listings,
 ) -> Record | Wait:
     """Rules 1 and 2, for the generation that `decide` has formed from `record`.
 
-    `ended` are the ranks whose process has come, or is known to have ended.
+    `whole` is the record of its launch. `ended` are the ranks whose process has come, or is known
+    to have ended.
     """
     old, members = record.membership, list(filter(record.has_member, joins))
     if not members:
@@ -173,16 +180,19 @@ def with_quorums(
     able = (join for join in own if fits(join, join.ranks))  # the rest are about to raise
     quorums = after_reform(unproven, _places(record), stayed, ended - ranks_of(able))
     for each in reversed(quorums):
-        if not each.holds(_min_size(members)):
+        if not each.holds(_min_size(members, whole)):
             when = "" if each is quorums[-1] else " since its last step"
             return Wait(
                 f"the group has lost {name_ranks(each.lost - each.ended)}{when}, which may be "
-                "alive, and fewer than half may go on only if min_size allows it"
+                "alive, and fewer than half may go on only if min_size allows it, both in this "
+                "call and in the connect() or run() that began the launch"
             )
     return replace(formed, unproven=quorums)
 
 
-def objection(record: Record, joins: Sequence[Join], listings: Listings) -> Doubt | None:
+def objection(
+    record: Record, whole: Record | None, joins: Sequence[Join], listings: Listings
+) -> Doubt | None:
     """Rules 4 and 5, for a record that is not current."""
     old, members = record.membership, list(filter(record.has_member, joins))
     if listings.contradict(old):
@@ -196,7 +206,7 @@ def objection(record: Record, joins: Sequence[Join], listings: Listings) -> Doub
     agents = {member.host: member.incarnation for member in old.members}
     orphans = ranks_of(j for j in members if agents.get(j.host, 0) not in (0, j.incarnation))
     orphans |= ranks_of(j for j in members if not fits(j, j.ranks))
-    min_size = min((join.min_size for join in members if join.min_size), default=0)
+    min_size = whole.min_size if whole else 1
     if not may_have_gone_on(_places(record), doubted, exited | orphans, min_size):
         return None
     return Doubt(

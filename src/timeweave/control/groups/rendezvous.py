@@ -572,11 +572,11 @@ class Rendezvous:
         )
         if record and not is_new and isinstance(outcome, Record):
             is_current = history.is_current(record, whole, epoch)
-            objection = None if is_current else self._objection(record, joins)
-            outcome = objection or self._with_quorums(record, outcome, joins, exits)
+            objection = None if is_current else self._objection(record, whole, joins)
+            outcome = objection or self._with_quorums(record, whole, outcome, joins, exits)
         elif record and not is_new and reforming and isinstance(meeting.waiting, history.Doubt):
             # It is still the cause when some of those who came have given up.
-            outcome = history.objection(record, joins, self._listings) or outcome
+            outcome = history.objection(record, whole, joins, self._listings) or outcome
         if isinstance(outcome, Wait):
             meeting.wait(outcome)
             if record and outcome.missing:
@@ -599,7 +599,9 @@ class Rendezvous:
             details = {"group": formed.group, "generation": formed.generation}
             log.info("group formed", extra=details | {"hosts": len(formed.members)})
 
-    def _objection(self, record: Record, joins: Sequence[Join]) -> Wait | None:
+    def _objection(
+        self, record: Record, whole: Record | None, joins: Sequence[Join]
+    ) -> Wait | None:
         """To going on from a record that is not current."""
         members = [join for join in joins if record.has_member(join)]
         is_whole = ranks_of(members) == ranks_of(record.membership.members)
@@ -607,15 +609,19 @@ class Rendezvous:
         is_whole &= not any(join.admit and not join.resuming for join in members)
         if time.monotonic() < self._heard_all_s and not is_whole:
             return Wait("the controllers have just started, and are hearing the hosts")
-        return history.objection(record, joins, self._listings)
+        return history.objection(record, whole, joins, self._listings)
 
     def _with_quorums(
-        self, record: Record, formed: Record, joins: Sequence[Join], exits: Collection[int]
+        self,
+        record: Record,
+        whole: Record | None,
+        formed: Record,
+        joins: Sequence[Join],
+        exits: Collection[int],
     ) -> Record | Wait:
-        old, away = record.membership, self._attendance.away(record, joins, exits)
-        silent = ranks_of(it.member for it in away if it.newest.origin > old.generation)
-        ended = ranks_of(old.members) - silent
-        return history.with_quorums(record, formed, joins, ended, self._listings)
+        ended = self._attendance.ended(record, joins).union(exits)
+        ended |= self._listings.exited(record.membership)
+        return history.with_quorums(record, whole, formed, joins, ended, self._listings)
 
     def _out_of_reach(self, record: Record | None, others: Sequence[Asking]) -> set[str]:
         """The tickets of outsiders with whom the members could get no schedule."""
