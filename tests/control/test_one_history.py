@@ -121,3 +121,10 @@ if __name__ == "__main__":
     ranks, reforms_at_most, least = map(int, sys.argv[1:])
     sides, states = split(ranks, reforms_at_most, Rules(least))
     print(f"goes on twice: {sides}" if sides else f"safe in all {states:,} states")
+
+
+@pytest.mark.parametrize(
+    ("doubted", "may"), [({0}, False), ({0, 1}, True), ({2, 3}, False), ({2, 3, 4}, True)]
+)
+def test_half_of_the_hosts_may_have_gone_on_though_they_have_few_ranks(doubted, may):
+    assert may_have_gone_on(((0,), (1,), (2, 3, 4)), frozenset(doubted), frozenset(), 0) == may
