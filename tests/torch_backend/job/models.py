@@ -1,4 +1,4 @@
-"""Ordinary trainers on four ranks, as cases for `cases.py`. None does anything for a Job's sake."""
+"""Ordinary trainers, as cases for `cases.py`. None does anything for a Job's sake."""
 
 import contextlib
 from itertools import islice
@@ -81,6 +81,38 @@ def ddp_with_unused_layers(job):
             optimizer.step()
             optimizer.zero_grad()
         report(step, model)
+
+
+def accumulates(job, norm=nn.LayerNorm, **options):
+    """It keeps its gradients' memory, and names the module inside its DDP."""
+    torch.manual_seed(dist.get_rank())
+    layers = nn.Sequential(nn.Linear(8, 33), norm(33), nn.Linear(33, 3))
+    model = DistributedDataParallel(layers, **options)
+    optimizer = torch.optim.AdamW(model.parameters(), 0.01)
+    for step in job.steps(STEPS, replicated={"model": layers, "optimizer": optimizer}):
+        is_last = step % 3 == 2
+        with contextlib.nullcontext() if is_last or model.static_graph else model.no_sync():
+            model(torch.randn(6, 8)).square().mean().backward()
+        if is_last:
+            optimizer.step()
+            optimizer.zero_grad(set_to_none=False)
+        report(step, layers)
+
+
+def batch_norm_without_sync(job):
+    accumulates(job, nn.BatchNorm1d)
+
+
+def bucket_views(job):
+    accumulates(job, gradient_as_bucket_view=True)
+
+
+def bucket_views_that_are_never_rebuilt(job):
+    accumulates(job, gradient_as_bucket_view=True, find_unused_parameters=True)
+
+
+def bucket_views_of_a_static_graph(job):
+    accumulates(job, gradient_as_bucket_view=True, static_graph=True)
 
 
 class Both:

@@ -9,26 +9,37 @@ from tests.torch_backend.job.launches import MARKS, assert_same_bits, launch
 pytestmark = MARKS
 
 FAULTS = "job:crash=7:lose=11"
-REPLICATED = "ddp", "ddp_with_unused_layers", "zero", "compiled"
+REPLICATED = (
+    "ddp",
+    "ddp_with_unused_layers",
+    "batch_norm_without_sync",
+    "bucket_views",
+    "bucket_views_that_are_never_rebuilt",
+    "bucket_views_of_a_static_graph",
+    "zero",
+    "compiled",
+)
 SHARDED = "fsdp", "fsdp_that_reduces_late", "hsdp", "pipeline", "mixture_that_saves_seldom"
 
 
-def compare(bed, folder, cases):
+def compare(bed, folder, cases, ranks=4):
     """Returns a check for each case."""
     names = [f"{case}:{way}" for case in cases for way in ("plain", FAULTS)]
-    outputs = launch(bed, folder, names, ranks=4, spares=1)
+    outputs = launch(bed, folder, names, ranks, spares=1)
 
     def check(case):
         struck = outputs[f"{case}:{FAULTS}"]
         assert_same_bits(struck, outputs[f"{case}:plain"])
-        assert struck.codes == [-9, 0, 0, 0, 0], struck
+        assert struck.codes == [-9] + [0] * ranks, struck
 
     return check
 
 
 @pytest.fixture(scope="module")
 def check_replicated(bed, tmp_path_factory):
-    return compare(bed, tmp_path_factory.mktemp("models"), [f"models:{it}" for it in REPLICATED])
+    """On three ranks, since a division by two or four hides how it was rounded."""
+    cases = [f"models:{it}" for it in REPLICATED]
+    return compare(bed, tmp_path_factory.mktemp("models"), cases, ranks=3)
 
 
 @pytest.mark.any_torch

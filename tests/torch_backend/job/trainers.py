@@ -633,3 +633,28 @@ class FillsUnnamedCopiesBeforeTheirUse(Trainer):
         if number % 5 == 1:
             self.evaluated.load_state_dict(self.model.state_dict())
         self.model(self.teacher(torch.randn(3, 4)).detach()).pow(3).sum().backward()
+
+
+@stopped
+class MakesItsOptimizerInItsFirstStep(Trainer):
+    """It makes no step in the trial."""
+
+    def prepare(self):
+        self.optimizer = None
+
+    def named(self):
+        return {"model": self.model}
+
+    def apply(self, number):
+        self.optimizer = self.optimizer or torch.optim.AdamW(self.model.parameters())
+        if number % 2:
+            super().apply(number)
+
+
+@carried
+class MakesAnOptimizerForEachStep(Trainer):
+    def compute(self, number):
+        self.inner = torch.optim.Adam([rows := torch.randn(3, 4, requires_grad=True)])
+        for _ in range(2):
+            self.model(rows).pow(3).sum().backward()
+            self.inner.step()

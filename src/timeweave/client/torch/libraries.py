@@ -70,6 +70,54 @@ def _is_a(it: Any, module: str, name: str) -> bool:
     return isinstance(it, getattr(sys.modules.get(module), name, ()))
 
 
+def with_their_ddps(modules: list[nn.Module], others: Iterable[Any]) -> list[nn.Module]:
+    """A program often names the module inside its DDP, but the wrapper has state too."""
+    ddps = [it for it in others if isinstance(it, DistributedDataParallel)]
+    wrapper_of = {id(getattr(it, "module", None)): it for it in ddps}
+    wrappers = [wrapper_of[id(it)] for it in modules if id(it) in wrapper_of]
+    return list({id(it): it for it in modules + wrappers}.values())
+
+
+class BucketViews:
+    """Under `gradient_as_bucket_view`, which gradients lie in DDP's buckets.
+
+    DDP divides such a gradient by the number of ranks, but multiplies any other by the inverse.
+    The two round differently, so a loaded gradient must lie where the saved one did.
+    """
+
+    def __init__(self, layers: Iterable[nn.Module]) -> None:
+        ddps = (it for it in layers if isinstance(it, DistributedDataParallel))
+        self._ddps = [it for it in ddps if it.gradient_as_bucket_view]
+
+    def read(self) -> list[list[str]]:
+        gradients = ({name: it.grad for name, it in ddp.named_parameters()} for ddp in self._ddps)
+        return [
+            [k for k, it in each.items() if it is not None and it._is_view()] for each in gradients
+        ]
+
+    def load(self, names: list[list[str]]) -> None:
+        """All ranks call it, before the gradients are filled."""
+        for ddp, its_names in zip(self._ddps, names, strict=True):
+            has_hook = ddp._get_ddp_logging_data().get("comm_hook")  # which divides by itself
+            if its_names and not has_hook:
+                _move_into_buckets(ddp, [ddp.get_parameter(name) for name in its_names])
+
+
+@torch.enable_grad()
+def _move_into_buckets(ddp: DistributedDataParallel, parameters: list[nn.Parameter]) -> None:
+    reducer = ddp.reducer
+    if ddp.find_unused_parameters and not ddp.static_graph:  # so it never rebuilds its buckets
+        reducer.prepare_for_forward()
+        reducer.prepare_for_backward([total := sum(it.sum() for it in parameters)])
+        torch.autograd.backward(total)
+        return
+    for parameter in parameters:
+        parameter.grad = torch.zeros_like(parameter)
+    reducer._push_all_rebuilt_params()
+    reducer._rebuild_buckets()
+    reducer._reset_state()  # so that it still learns the best order from the first pass
+
+
 class Reductions:
     """Tells whether these modules are midway through a reduction that spans several passes.
 

@@ -8,13 +8,14 @@ from __future__ import annotations
 
 import gc
 import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
+from torch.optim.optimizer import register_optimizer_step_post_hook
 from xxhash import xxh3_64
 
 from timeweave.client.torch.layers import Layers
@@ -24,6 +25,7 @@ from timeweave.errors import InputError, StateError
 STEPPED = Optimizer, LRScheduler, torch.amp.GradScaler
 
 Found = list[weakref.ref]
+Reached = Mapping[int, Any]  # by id
 
 
 def find_objects() -> Found:
@@ -38,9 +40,11 @@ def alive(found: Found) -> list[Any]:
 
 
 class Unnamed:
-    """`reached` has, by id, each object whose `state_dict` is part of the named state."""
+    """`reached` is what the named state's `state_dict`s reach, and `reach` finds that anew."""
 
-    def __init__(self, found: Found, reached: Mapping[int, Any], layers: Layers) -> None:
+    def __init__(
+        self, found: Found, reached: Reached, reach: Callable[[], Reached], layers: Layers
+    ) -> None:
         objects, self._layers = alive(found), layers
         self._optimizers = [it for it in objects if isinstance(it, Optimizer)]
         self._stepped = [
@@ -48,15 +52,33 @@ class Unnamed:
         ]
         self._modules = [weakref.ref(it) for it in objects if isinstance(it, nn.Module)]
         self._digests: dict[int, int] = {}  # of their weights, as last seen
+        # Optimizers that the loop has made, and that have stepped: in this step, and in any before.
+        self._reach, self._known = reach, weakref.WeakSet(self._optimizers)
+        self._new, self._earlier = weakref.WeakSet[Optimizer](), weakref.WeakSet[Optimizer]()
+        register_optimizer_step_post_hook(self._note_optimizer)
+
+    @torch.compiler.disable
+    def _note_optimizer(self, optimizer: Optimizer, *_: object) -> None:
+        if optimizer not in self._known:
+            self._new.add(optimizer)
+
+    def note_step(self) -> None:
+        """An optimizer that the loop has made is state once it has served in two steps."""
+        if lasting := [it for it in self._new if it in self._earlier]:
+            reached = self._reach()
+            self._known.update(lasting)
+            if any(_has_state(it) and not _is_covered(it, reached) for it in lasting):
+                raise StateError(
+                    "the loop has made an optimizer that lasts: make it before the loop, "
+                    "and name it in steps()"
+                )
+        self._earlier.update(self._new)
+        self._new.clear()
 
     def refuse_stepped(self) -> None:
         """Raises StateError, unless they have no state, like plain SGD or a scaler that is off."""
         for it in self._stepped:
-            if isinstance(it, Optimizer):
-                has_state = any(vars(it).get("state", {}).values())
-            else:
-                has_state = isinstance(it, LRScheduler) or it.is_enabled()
-            if has_state:
+            if _has_state(it):
                 kind = type(it).__name__
                 raise StateError(f"the program's {kind} is not in the state: name it in steps()")
 
@@ -88,11 +110,17 @@ class Unnamed:
         return {id(it) for layer in self._layers.all() for _, it in layer._parameters.items()}
 
 
+def _has_state(it: Any) -> bool:
+    if isinstance(it, Optimizer):
+        return any(vars(it).get("state", {}).values())
+    return isinstance(it, LRScheduler) or bool(it.is_enabled())
+
+
 def _groups(it: Any) -> Iterable[dict[str, Any]]:
     return vars(it).get("param_groups", ())
 
 
-def _is_covered(it: Any, reached: Mapping[int, Any]) -> bool:
+def _is_covered(it: Any, reached: Reached) -> bool:
     """A wrapper, such as ZeRO, is covered if the optimizer inside it is."""
     inner = vars(it).values() if isinstance(it, Optimizer) else ()
     return id(it) in reached or any(isinstance(x, Optimizer) and id(x) in reached for x in inner)
