@@ -5,7 +5,6 @@ from tests.simulation.healing import LongCall
 from tests.simulation.history import run_history
 from tests.simulation.job import require
 from tests.simulation.luck import with_any_luck
-from tests.simulation.network import Network
 from tests.simulation.test_contact import IgnoredPorts, unreached
 from tests.simulation.test_deadlines import drop_large_packets, slow_down
 from tests.simulation.test_promises import finish, star, start
@@ -46,9 +45,6 @@ def test_a_step_behind_a_slow_port_with_a_short_queue_fails_neither_late_nor_ins
     require(not job.errors(), "it failed inside its limit")
 
 
-@still_open("on a few courses, no frame reaches some peer for 24 s", "^a harmless fault failed")
-def test_damage_to_a_tenth_of_all_writes_beside_a_dead_relay_costs_only_time(monkeypatch):
-    """To be short, it begins with a course that is known to fail."""
-    for extra_bytes in range(34, 240):
-        monkeypatch.setattr(Network, "datagram_extra_bytes", extra_bytes)
-        run_history(1096, gateways=True)
+@still_open("the step takes 35 s, which is past the default timeout", "^a harmless fault failed")
+def test_damage_to_a_tenth_of_all_writes_beside_a_dead_relay_costs_only_time():
+    require(run_history(1096, gateways=True) == "completed", "a harmless fault failed a step")
