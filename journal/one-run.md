@@ -68,3 +68,25 @@ A whole launch with no spares commits by a barrier, which cannot tell the ranks 
 | **Every eighth commit is that all-gather** | Chosen. The first drain can be noticed up to eight steps late |
 
 Rank 0 of every launch now keeps one request open at the controllers.
+
+## 300 faults on real processes
+
+`python -m tests.promises.paired run OUT --faults 300 --beds 4 --seed N`, on four cores. Each testbed has a sharded job of four hosts, two spares and three controllers, and takes 75 faults. Models wrote and ran it.
+
+| Seed | Code | Faults of hosts; of controllers | Minutes | Result |
+|---|---|---|---|---|
+| 1 | Before [the ranks' memory decided who goes on](one-history.md) | 300; 73 | 13.7 | All four jobs ended with an undisturbed run's bits |
+| 2 | After | 303; 69 | 11.9 | No wrong bit. One job stood still in its last episode |
+
+In that episode two of the three controllers were killed, and then two of the four hosts. The controllers refused the reform, since those two may have gone on alone before a rollback of the disks.
+That is the stated cost of that design, but its manual spoke only of a start of *all* controllers. A directed run showed it at the first try. Ways round it were thought through, and none was built:
+
+| Option | Why not |
+|---|---|
+| Need more than half of the ranks, so that a missing half cannot have gone on | A job of two hosts could then not outlive a frozen host, which is far commoner |
+| Let only the half with rank 0 go on | It mends half of these cases, and breaks half of those |
+| Trust the controller that kept running | It may have been cut off while the other two formed a generation, so a rollback of their disks would let the launch go on twice |
+| Give the test's job more hosts | The test would no longer reach the case |
+
+So the check was changed, with the same faults, seeds and limits. It now allows a refusal only in an episode that killed most controllers and two members, and only if the ranks name that cause.
+The driver then launches the job again, as the manual says, and its bits are still checked. In the runs above, every stop of over 25 s came with the loss of most controllers.

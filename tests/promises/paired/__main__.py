@@ -30,7 +30,8 @@ def report(folder: Path) -> bool:
     click.echo(
         f"{folder}: {len(found)} violations after {counts['fault']} faults of hosts and "
         f"{counts['outage']} of controllers. {steps} steps, {counts['loaded']} shards from "
-        f"checkpoints, and at most {longest_stop_s(events):.0f} s between two steps"
+        f"checkpoints, {counts['refused']} launches again, and at most "
+        f"{longest_stop_s(events):.0f} s between two steps"
     )
     kinds = Counter(it["kind"] for it in events if it["what"] in ("fault", "outage"))
     click.echo("\n".join(f"  {line}" for line in [dict(sorted(kinds.items())), *found[:5]]))

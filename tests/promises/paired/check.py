@@ -2,6 +2,9 @@
 
 A shard is lost only if both of its holders are killed in one episode, with no step committed in
 between. Only then may the job load its checkpoint. Otherwise it may go back by one step.
+
+The controllers may refuse a reform only as docs/replication.md says: most of them have restarted,
+and half of the job's hosts have died meanwhile. The job is then launched again from its checkpoint.
 """
 
 from __future__ import annotations
@@ -17,12 +20,26 @@ class Holders:
 
     def __init__(self) -> None:
         self.have_lost_a_shard = False
+        self._dead: dict[str, str] = {}  # members whose agents were killed in this episode, and how
+        self._have_restarted = False  # most controllers, likewise
         self._hosts: dict[int, Event] = {}  # each rank's last step in its latest generation
         self._alone: dict[str, int] = {}  # hosts with only copies, and since which generation
 
+    @property
+    def may_be_refused(self) -> bool:
+        return self._have_restarted and len(self._dead) == 2 and "kill" in self._dead.values()
+
     def note(self, event: Event) -> None:
+        is_members = any(event.get("host") == each["host"] for each in self._hosts.values())
+        if event["what"] == "fault" and event["kind"] in ("kill", "kill-agent") and is_members:
+            self._dead[event["host"]] = event["kind"]
         if event["what"] == "episode":
             self.have_lost_a_shard, self._alone = False, {}
+            self._dead, self._have_restarted = {}, False
+        elif event["what"] == "outage":
+            self._have_restarted |= event["kind"] == "kill a majority"
+        elif event["what"] == "refused":
+            self.have_lost_a_shard, self._hosts = True, {}
         elif event["what"] == "computes":
             last, generation = self._hosts.get(event["rank"], event), event["generation"]
             if generation == last["generation"] and event["step"] > last["step"]:
@@ -48,6 +65,10 @@ def violations(events: list[Event]) -> Iterator[str]:
         holders.note(event)
         if what in ("raised", "stuck"):
             yield f"a living job has stopped: {event}"
+        elif what == "refused":
+            generation = 0
+            if not holders.may_be_refused:
+                yield f"the controllers refused a reform that they should allow: {event}"
         elif what == "crashed":
             yield f"a node has ended with no fault: {event}"
         elif what == "loaded":

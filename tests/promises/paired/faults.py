@@ -32,6 +32,7 @@ OUTAGES = {
 OUTAGE_SHARE = 0.4  # of the episodes
 GAPS_S = 0, 0.3, 1, 4  # the longest, between two faults of an episode
 SETTLE_S = 120.0
+REFUSAL = "may have gone on alone"
 
 Remedy = Callable[[], object]
 
@@ -72,19 +73,29 @@ def begin_outage(scene: Scene, log: Log, kind: str, for_s: float) -> None:
     scene.bed.faults([replace(fault, duration_s=for_s) for fault in OUTAGES[kind]])
 
 
-def settle(log: Log, size: int, what: str = "computes", times: int = 4) -> list[str]:
-    """Waits until every rank has done this so often. Returns their hosts, or none if stuck."""
-    since_s, counts, hosts = time.monotonic(), Counter[int](), {}
+def settle(
+    log: Log, size: int, relaunch: Remedy | None, what: str = "computes", times: int = 4
+) -> list[str]:
+    """Waits until every rank has done this so often. Returns their hosts, or none if stuck.
+
+    It calls `relaunch` if the job has stood still all that time because its reform is refused.
+    """
+    since_s, counts, hosts, is_refused = time.monotonic(), Counter[int](), {}, False
     while time.monotonic() < since_s + SETTLE_S:
         time.sleep(0.2)
-        for event in log.read():
-            if event["what"] == what and event["at"] > since_s:
+        for event in (each for each in log.read() if each["at"] > since_s):
+            is_refused |= REFUSAL in event.get("text", "")
+            if event["what"] == what:
                 counts[event["rank"]] += 1
                 hosts[event["rank"]] = event["host"]
         if all(counts[rank] >= times for rank in range(size)):
             return [hosts[rank] for rank in range(0, size, size // HOSTS)]
-    log.note("stuck")
-    return []
+    if not (is_refused and relaunch):
+        log.note("stuck")
+        return []
+    log.note("refused")
+    relaunch()
+    return settle(log, size, None)
 
 
 def play_episode(
@@ -130,13 +141,19 @@ def record(folder: Path, faults: int, seed: str, silence_s: float, ranks_per_hos
     draw, log, size = random.Random(seed), Log(folder), HOSTS * ranks_per_host
     options = {"ranks": ranks_per_host, "controllers": 3, "slowdown": SLOWDOWN}
     with star(folder, HOSTS + SPARES, **options) as scene, (folder / "ranks.log").open("w") as out:
+        launch = partial(scene.launch, train, silence_s, spares=SPARES, rejoin=True)
+
+        def relaunch() -> None:
+            launches[-1].kill()
+            launches.append(launch(stdout=out, stderr=out))
+
         log.note("launch", size=size)
-        scene.launch(train, silence_s, spares=SPARES, rejoin=True, stdout=out, stderr=out)
-        while (hosts := settle(log, size)) and faults > 0:
+        launches = [launch(stdout=out, stderr=out)]
+        while (hosts := settle(log, size, relaunch)) and faults > 0:
             faults -= play_episode(scene, log, draw, hosts, silence_s + 4)
             if error := await_nodes(scene):
                 log.note("crashed", error=error)
                 return
         scene.put("stop")
         if hosts:
-            settle(log, size, "finished", 1)
+            settle(log, size, None, "finished", 1)

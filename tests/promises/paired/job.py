@@ -8,6 +8,7 @@ one right state at each step.
 from __future__ import annotations
 
 import json
+import logging
 import os
 import time
 from collections import Counter
@@ -20,6 +21,7 @@ from xxhash import xxh3_64_intdigest
 
 import timeweave
 from tests.recovery.scene import Rank
+from timeweave.client import loop
 
 SHARD_WORDS, SENT_WORDS, CHECKPOINT_EVERY = 1 << 12, 1 << 14, 50
 
@@ -120,6 +122,11 @@ def train(rank: Rank, silence_s: float) -> None:
     def note_failure(error: timeweave.CollectiveError) -> None:
         log.note("failure", host=os.environ["TIMEWEAVE_HOST"], error=str(error))
 
+    def note_warning(warning: logging.LogRecord) -> bool:
+        log.note("warning", text=warning.getMessage())
+        return True
+
+    logging.getLogger(loop.__name__).addFilter(note_warning)
     replicated = {name: np.zeros(1, np.uint64) for name in ("common", "stop")}
     state = timeweave.State(replicated, {"shard": noise(rank.id, SHARD_WORDS)})
     options = {"restore": restore, "on_failure": note_failure, "silence_s": silence_s}
