@@ -153,7 +153,7 @@ def test_half_of_a_subgroup_does_not_go_on_after_the_other_half_has_and_has_clos
             try:
                 members = subgroup.reform().members
             except CollectiveError as error:
-                members = "all controllers have restarted" in str(error)
+                members = "the controllers have restarted" in str(error)
         stage.sleep(150)
         return members
 
@@ -256,7 +256,7 @@ def test_nor_does_an_older_subgroup_then_go_on_twice():
         assert group.reform().members == (0, 1, 2, 3)
         sleep_until(210)
         if group.rank >= 2:
-            with pytest.raises(CollectiveError, match="all controllers have restarted"):
+            with pytest.raises(CollectiveError, match="the controllers have restarted"):
                 subgroup.reform()
         sleep_until(320)
         return True

@@ -34,7 +34,7 @@ from timeweave.model.membership import Membership
 from timeweave.protocol.liveness.processes import parent_generation
 from timeweave.remote.rendezvous import EXITED, Holding, Join, name_ranks
 
-_RESTARTED = "all controllers have restarted, perhaps on older data"
+_RESTARTED = "the controllers have restarted, perhaps on older data"
 
 
 class Doubt(Wait):
