@@ -81,6 +81,9 @@ Their digests are therefore compared with the image. An unnamed module counts on
 
 - **Unfinished reductions.** FSDP keeps unreduced gradients in private buffers, and DDP a list of used parameters. 0.6.0 saved one kind, refused another, and replayed the third by a pass that added nothing.
   Such a step is now simply not saved.
+- **DDP's bucket views.** DDP divides a gradient that lies in its bucket, and multiplies any other by the inverse. A loaded gradient lay outside, which gave other bits, silently under `no_sync`.
+  Every test had two or four ranks, where the two agree; a tester found it on three. A load now moves such gradients into the buckets, and DDP's tests use three ranks.
+- **Pipelines** find their shapes by a pass that clears gradients, so a resume undoes it. The hook for that was at first set only if `pipelining` was imported already. The trial caught a program that imported it in its first step.
 - **Gloo groups** blocked, since the ranks share no store. A store on rank 0 would have made them work, but a lost peer then raises Gloo's own error, which looks like the program's. They run on Timeweave instead.
 - **Signals.** Forwarding every signal gives a worker two copies of Ctrl-C, and of Slurm's. A process group of its own would cure only the first, and would break a debugger's terminal.
   The idle template sees whether it was signalled too, which tells the two cases apart.
