@@ -1,5 +1,6 @@
 """A Job under an operator's drains and signals, and the manual's programs."""
 
+import json
 import signal
 import subprocess
 import sys
@@ -62,7 +63,11 @@ def test_a_launchers_signal_ends_the_ranks_and_an_idle_spare(bed, tmp_path):
 @pytest.mark.any_torch
 def test_the_manuals_program_runs_as_printed(bed, tmp_path):
     command = [sys.executable, "-c", printed("docs/pytorch-jobs.md", "train.py")]
-    assert run(bed, tmp_path, command, hosts=list("abc"), spares=1) == "the weights add up to 8.0\n"
+    output = run(bed, tmp_path, command, hosts=list("abc"), spares=1, job="manual")
+    assert output == "the weights add up to 8.0\n"
+    command = [sys.executable, "-m", "timeweave", "launches", "--job", "manual", "--json"]
+    listed = json.loads(subprocess.check_output([*command, "--dir", bed.folder]))
+    assert [it["ended"] for it in listed] == [True], "its workers are no launches of their own"
 
 
 @pytest.mark.any_torch
@@ -78,3 +83,20 @@ def test_a_job_that_lost_both_copies_goes_on_from_its_checkpoint_and_outlives_mo
     plain, struck = launch(bed, tmp_path, names, ranks=4, spares=2).values()
     assert_same_bits(struck, plain)
     assert struck.codes == [-9, 0, -9, 0, 0, 0] and struck.lines("again") == ["True"] * 4
+
+
+def test_a_job_that_cannot_reform_raises_long_before_its_process_groups_timeout(bed, tmp_path):
+    """Two of its three ranks end, and the one that is left is too few."""
+    script = (
+        "import os, torch.distributed as dist\n"
+        "from timeweave.client.torch.elastic import Job\n"
+        "with Job(rejoin_timeout_s=1) as job:\n"
+        "    for step in job.steps():\n"
+        "        dist.barrier()\n"
+        "        if step == 2 and dist.get_rank(): os._exit(0)\n"
+    )
+    with (tmp_path / "errors").open("w") as errors:
+        command = [sys.executable, "-c", script]
+        with bed.launch(command, hosts=list("abc"), stderr=errors) as launched:
+            assert launched.wait(300)[0] == 1
+    assert "CollectiveError" in (tmp_path / "errors").read_text()

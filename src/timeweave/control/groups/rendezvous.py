@@ -70,6 +70,7 @@ from timeweave.remote.rendezvous import (
     Presence,
     PresenceAnswer,
     family_of,
+    is_of_workers,
     launch_name,
     lineage,
     name_ranks,
@@ -172,6 +173,7 @@ class Rendezvous:
                 tuple(meetings.get(record.membership.group, Meeting()).spare_hosts(drained)),
             )
             for record in await self._archive.launches()
+            if not is_of_workers(record.membership.group)
         ]
 
     async def _has_closed(self, record: Record) -> bool:
