@@ -196,6 +196,44 @@ def test_a_timeout_that_is_set_reaches_the_agent_and_ends_a_call(agent):  # noqa
     assert "within its timeout_s of 3 s" in str(pending.error) and pending.error.kind == "slow"
 
 
+@pytest.mark.parametrize("is_queued", [False, True])
+def test_the_parts_of_one_call_share_its_deadline(agent, is_queued):  # noqa: F811
+    group, deadline = agent.group, agent.group._channel._deadline
+
+    def commit_after_20_s(pending):
+        deadline._ready_s += 20
+        agent.commit()
+        pending.wait()
+
+    def parts():
+        first = group.start.barrier()
+        second = group.start.barrier() if is_queued else None
+        commit_after_20_s(first)
+        return second or group.start.barrier()
+
+    last = group._channel.as_one_call(parts)
+    assert deadline.left_s < 10
+    agent.commit()
+    last.wait()
+    next_call = group.start.barrier()
+    assert deadline.left_s > 20
+    agent.commit()
+    next_call.wait()
+
+
+def test_a_call_that_is_too_long_for_the_link_inside_its_host_is_refused(state):  # noqa: F811
+    slow = ScriptedAgent(state, rank_bytes_per_s=10)
+    pending = slow.group.start.all_to_all(np.zeros(400, np.uint8), np.ones(400, np.uint8))
+    while not isinstance(told := slow.receive(), ipc.Abort):
+        assert not isinstance(told, ipc.Call)
+    slow.send(ipc.Failed(told.reason))
+    with pytest.raises(CollectiveError, match=r"too long: .* pass timeout_s=") as raised:
+        pending.wait()
+    assert raised.value.kind == told.cause.kind == "slow"
+    slow.group.close()
+    slow.socket.close()
+
+
 def test_a_rank_that_runs_out_of_time_tells_the_others_why(agent, monkeypatch):  # noqa: F811
     monkeypatch.setattr("timeweave.client.ledger.MARKED_BYTES_PER_S", 1)
     pending = agent.group.start.all_to_all(np.zeros(8, np.uint8), np.ones(8, np.uint8))

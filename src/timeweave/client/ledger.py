@@ -49,6 +49,7 @@ class OpenCall:
         self.operation, self.pending = operation, pending
         self.first_step, self.last_step = first_step, first_step + len(operation.program.steps) - 1
         self.not_before_s = 0.0
+        self.is_sequel = False  # the program sees it and the call before as one
         self.sent = 0  # of its steps
         self.held: list[ipc.Held] = []
         self.packable_bytes = self.saved_bytes = 0

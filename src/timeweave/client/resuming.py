@@ -26,6 +26,7 @@ from timeweave.remote.rendezvous import QUOTING, Progress, renumber
 RESUME_S = 22.0  # a pause of 15 s must pass, and a sign of life may be 2 s before or after a fault
 CUT_S = 25.0  # of data links; a cut of 15 s must pass, though only a new leader hears that it has
 INHERITED_S = 10.0  # of a silence from before the wait; a host that has come back has the rest
+CONTACT_S = 10.0  # by when the controllers have tested the data links, and would name a cut
 STALL_S = 2.0  # between two ticks, which shows that this process itself was paused or busy
 MAX_NAMED_HOSTS = 8
 LINGER_S = 2.0  # for which a process's exit waits until it has said why it will not resume
@@ -41,13 +42,13 @@ class Resumption:
         self.joiner = seat.new_joiner()
         self.admission: Admission | None = None
         self._seat, self._progress, self._when_ended = seat, progress, when_ended
-        self._start_s = self._asked_s = time.monotonic()
+        self._began_s = self._start_s = self._asked_s = time.monotonic()
         self._reason = ""  # why it has been given up
         self._departed, self._bell = False, Bell()
         self._lock = threading.Lock()
 
     def start(self) -> None:
-        self._start_s = self._asked_s = time.monotonic()
+        self._began_s = self._start_s = self._asked_s = time.monotonic()
         self._spawn(self._join)
 
     @property
@@ -77,12 +78,13 @@ class Resumption:
     def proofs_s(self) -> tuple[float, float]:
         """When some rank was last known to be late, and when all were known to be alive.
 
-        Neither counts before RESUME_S, since a rank may just have yet to hear of the restart.
+        No rank counts as late before RESUME_S, since it may just have yet to hear of the restart.
         """
-        alive_s, is_long = self.joiner.alive_s, time.monotonic() > self._start_s + RESUME_S
-        if alive_s is None or not is_long:
+        alive_s, waited_s = self.joiner.alive_s, time.monotonic() - self._began_s
+        if alive_s is None or waited_s < CONTACT_S:
             return -inf, -inf
-        late_s = alive_s if self.cause and self.cause.kind == "late" else -inf
+        is_late = self.cause and self.cause.kind == "late" and waited_s > RESUME_S
+        late_s = alive_s if is_late else -inf
         if self.joiner.cut_off:
             alive_s = min(alive_s, self.joiner.contact_s or -inf)
         return late_s, alive_s

@@ -493,7 +493,7 @@ def test_its_planted_bug_is_caught(scenario, monkeypatch):
         scenario()
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 366])
 def test_a_random_story_keeps_the_promises(seed):
     run_story(seed)
 

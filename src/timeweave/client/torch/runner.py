@@ -156,7 +156,7 @@ class Runner:
             calls = self._awaited if awaited else self.calls
             calls.start.label = agreed + self._among
             calls.reproducible = ordered and calls.rank_order
-            return operands.apply(partial(start, calls))
+            return self.group._channel.as_one_call(partial(operands.apply, partial(start, calls)))
 
         try:
             if timeout > UNSET:

@@ -13,6 +13,7 @@ error is usually a verdict that names the cause.
 
 from __future__ import annotations
 
+from math import ceil
 from typing import Annotated
 
 import msgspec
@@ -30,6 +31,17 @@ def due_s(late_s: float, alive_s: float, timeout_s: float, gives_up_s: float) ->
 
 def out_of_time(timeout_s: float) -> str:
     return f"too slow: the call did not end within its timeout_s of {timeout_s:g} s"
+
+
+def refusal(planned_s: float, timeout_s: float) -> str:
+    """Why a call is refused, or nothing. The value that it names leaves room for another plan."""
+    if planned_s <= limits.PLANNED_SHARE * timeout_s:
+        return ""
+    enough_s = 10 * ceil(1.5 * planned_s / limits.PLANNED_SHARE / 10)
+    return (
+        f"too long: the call is planned for {planned_s:.3g} s, which is over half of its timeout_s "
+        f"of {timeout_s:g} s: pass timeout_s={enough_s}, or set TIMEWEAVE_TIMEOUT_S={enough_s}"
+    )
 
 
 class Clocks(msgspec.Struct, frozen=True):

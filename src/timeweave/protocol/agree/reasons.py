@@ -43,16 +43,6 @@ def name_slow_links(links: list[str]) -> str:
     return f"slow or cut links: {abridge(links) or 'none found'}"
 
 
-def too_long(planned_s: float, timeout_s: float) -> Verdict:
-    """The value that it names leaves room for a plan that differs a little."""
-    enough_s = 10 * ceil(1.5 * planned_s / limits.PLANNED_SHARE / 10)
-    return Verdict(
-        f"too long: the call is planned for {planned_s:.3g} s, which is over half of its timeout_s "
-        f"of {timeout_s:g} s: pass timeout_s={enough_s}, or set TIMEWEAVE_TIMEOUT_S={enough_s}",
-        cause=SLOW,
-    )
-
-
 def is_surely_silent(now: float, peer: Peer, arrived_s: float) -> bool:
     """As a call runs out of time. `arrived_s` is when anything last came from it, however old."""
     if peer.last_queued_s > limits.QUEUED_S:  # a full queue can drop all that it sends for long

@@ -23,6 +23,7 @@ from timeweave.client.torch.local import commons
 from timeweave.client.torch.local.commons import Commons, Side
 from timeweave.client.torch.local.meeting import Meeting
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
+from timeweave.protocol.agree.clocks import refusal
 from timeweave.protocol.sums import Summation
 
 PATIENCE_S = 0.1  # for the other ranks; then the agent waits, and sees who is late
@@ -263,6 +264,12 @@ class Neighbours:
         call = LocalCall(self, self._number, read, fall_back)
         if data is not None:
             fits = fits and data.dtype == out.dtype and data.nbytes <= commons.SLOT_BYTES
+        duration_s = 0.0
+        if self._bytes_per_s:
+            moved_bytes = max(out.nbytes, 0 if data is None else data.nbytes)
+            moved_bytes *= 2 if kind == "all_reduce" else 1  # a scatter, and a gather
+            duration_s = moved_bytes / self._bytes_per_s
+            fits = fits and not refusal(duration_s, self.group.timeout_s)
         with self.lock:
             # Where a rank cannot find the memory, the second call is the only one to wait for it.
             if fits and out.flags.c_contiguous and (self._is_whole or self._number == 2):
@@ -272,10 +279,7 @@ class Neighbours:
                     self._load(call.side, data)
                 call.side.calls[self.rank] = _hash(kind, label, out.dtype, form)
                 call.closes_s = (now_s := time.monotonic()) + PATIENCE_S
-                if self._bytes_per_s:
-                    moved_bytes = max(out.nbytes, 0 if data is None else data.nbytes)
-                    moved_bytes *= 2 if kind == "all_reduce" else 1  # a scatter, and a gather
-                    call.not_before_s = now_s + moved_bytes / self._bytes_per_s
+                call.not_before_s = duration_s and now_s + duration_s
                 call.meeting.arrive()
             else:
                 call.meeting.close()
