@@ -1,5 +1,7 @@
 """A pin or a rollback outlasts a new wiring, and goes to the job that it is meant for."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import msgspec
 import numpy as np
 import pytest
@@ -17,7 +19,7 @@ from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan
 from timeweave.remote.admin import Drain
-from timeweave.remote.connection import Refused
+from timeweave.remote.connection import Controllers, Refused
 from timeweave.remote.messages import PlanKey
 from timeweave.verify import verify
 
@@ -140,6 +142,25 @@ def test_a_topology_that_leaves_a_job_its_schedule_does_not_stop_a_plain_rollbac
     service.call("PUT", "/v1/topology", faster)
     assert settled(service).version == bad
     assert service.command("schedule", "rollback", "train")["version"] == good
+
+
+def test_a_rollback_that_a_submit_of_the_same_workload_overtakes_is_told_so(service):
+    apply(service, fabric())
+    first = service.submit("train", size=5 * SIZE, hosts=HOSTS)
+    service.submit("train", size=2 * SIZE, hosts=HOSTS)
+    holds = [service.script(it, 5 * SIZE, "hang") for it in ("plan", "plan_fallback")]
+    service.call("POST", "/v1/drains", Drain("s0"))
+    request = "POST", "/v1/schedules/rollback", {"job": "train", "to": first.revision}
+    with ThreadPoolExecutor() as threads:
+        rollback = threads.submit(Controllers(service.state).call, *request, timeout_s=120)
+        eventually(lambda: service.call("GET", "/v1/jobs/train")["pending"], timeout_s=60)
+        service.submit("train", size=5 * SIZE, hosts=HOSTS, weight=3, wait=False)
+        for hold in holds:
+            hold.unlink()
+        with pytest.raises(Refused, match="a later request"):
+            rollback.result()
+    assert settled(service).weight == 3
+    service.call("POST", "/v1/drains", Drain("s0", undo=True))
 
 
 def test_a_removed_jobs_version_does_not_reshape_another_on_its_hosts(service):

@@ -68,7 +68,7 @@ class Choices(Desk):
             outcome = await self._to_version(asked, change)
         else:
             outcome = await self._to_revision(asked.job, asked.to, submits, change)
-        return await submits.answer(asked.job, outcome, True, change)
+        return await submits.answer(asked.job, outcome, True, change, is_exact=True)
 
     async def _to_revision(
         self, name: str, to: int | None, submits: Submits, change: Change

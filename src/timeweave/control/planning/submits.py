@@ -47,8 +47,13 @@ class Submits(Desk):
                 receipt = await self._migrated_tag(name, asked) or receipt
         return await self.answer(name, receipt, asked.wait, change)
 
-    async def answer(self, name: str, receipt: Outcome, wait: bool, change: Change) -> JobInfo:
-        """The job, for a request that `accept` gave this receipt. Raises if it was overtaken."""
+    async def answer(
+        self, name: str, receipt: Outcome, wait: bool, change: Change, is_exact: bool = False
+    ) -> JobInfo:
+        """The job, for a request that `accept` gave this receipt. Raises if it was overtaken.
+
+        Unless `is_exact`, the answer to a later request for the same workload will do.
+        """
         if isinstance(receipt, JobInfo):
             return receipt
         tag, _, stamp = receipt.partition("@")
@@ -60,6 +65,8 @@ class Submits(Desk):
             self._planning.refresh()
             job = self._catalog.jobs.get(name, Job())
             standing = [job.answered] if wait else [job.answered, *job.requests]
+            if is_exact:
+                standing = [it for it in standing if request.covers(it)]
             if not any(it.covers(request) for it in standing):
                 doubt = "the planner turned it down, or " * (change.outcome is not None)
                 raise Refused(f"{doubt}a later request changed or removed the job {name!r}", 409)
