@@ -54,7 +54,7 @@ def enters_its_step(job):
 
 
 def makes_mistakes():
-    for keywords in {"check": True}, {"may_restart": False}:
+    for keywords in {"check": True}, {"may_restart": False}, {"min_size": 1}:
         with pytest.raises(InputError, match=next(iter(keywords))):
             Job(**keywords)
     (thread := threading.Thread(target=(done := threading.Event()).wait, name="feeder")).start()
