@@ -205,6 +205,25 @@ def test_but_one_that_can_still_end_is_spared(wait):
         assert stage.results(stage.launch(work, range(3), timeout_s=600)) == [True] * 3
 
 
+def test_a_route_that_opens_as_its_group_fails_passes_on_the_lost_host():
+    """The failure has missed it, so it is only closed."""
+
+    def work(group):
+        if group.rank == 2:
+            return stage.sleep(60)
+        route = group._open_route(group._pairs.route_name(1 - group.rank, group.rank > 0), 0, 1, 60)
+        with pytest.raises(CollectiveError) as raised:
+            (group if group.rank else route).barrier()
+        route.close()
+        return raised.value.hosts
+
+    with staged(3) as stage:
+        programs = stage.launch(work, range(3))
+        stage.kernel.run(3)
+        stage.kill(2, programs[2])
+        assert stage.results(programs[:2], 30) == [("h2",)] * 2
+
+
 @still_open("only Python's exit passes it on", "^some name only a healthy host")
 def test_a_rank_that_ends_abruptly_after_an_error_passes_on_the_lost_host():
     def work(group):
