@@ -37,9 +37,9 @@ A wrong first idea was that `grant` and `revoke` should apply the whole file. A 
 whatever was revoked since. They send only their own change. The latest revoked ids are also kept, by the store and the agents. The proof does not use them.
 They keep a revocation that was not confirmed through a plain restart, and they catch most old files.
 
-A new cluster with few agents or none could not revoke at all, without `--hosts-down`. While a list has been in one era since its first grant, the store's record of
-registered agents cannot have gone back, so the other hosts are known to hold none of its grants. Directed tests cover that rule, and the histories do not.
-It takes the operator's word that this is the first grant, which is wrong only if the file and the store were both lost while every agent is silent.
+A new cluster with few agents or none cannot revoke without `--hosts-down`. "Let a new cluster revoke without agents on most hosts" made an exception: while a list was in
+the era of its first grant, hosts that had never registered were taken to hold nothing. But a cluster that has lost its file and its store, while every agent is silent, looks just as new.
+There `revoke` succeeded, and the agents then brought back an earlier grant to that name. The exception was a guess, so it has been removed.
 
 ## The check
 

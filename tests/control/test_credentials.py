@@ -100,7 +100,7 @@ def test_a_revocation_voids_a_names_grants_so_far_and_no_others(service, tmp_pat
 
     state = service.state
     cy, other, di = (grant(state, name[:2], tmp_path / name) for name in ("cy", "cy2", "di"))
-    command(state, "revoke", "cy")
+    command(state, "revoke", "cy", "--hosts-down")
     again = grant(state, "cy", tmp_path / "again")
     unlisted = state.write_granted(state.new_token("di", tmp_path / "new"), tmp_path / "new")
     assert list(map(works, [cy, other, unlisted, di, again])) == [False] * 3 + [True] * 2

@@ -324,27 +324,17 @@ def test_the_operator_can_state_that_silent_hosts_are_down(cluster):
         assert (admits(cluster.bob), admits(cluster.ann)) == (False, True)
 
 
-@pytest.mark.parametrize("doubt", ["", "a restart", "other hosts", "an older grant", "a stranger"])
-def test_hosts_that_never_had_an_agent_hold_up_a_revocation_only_if_they_may_hold_the_grant(
-    tmp_path, doubt
-):
-    service = Unplanned(tmp_path, leaf_spine(1, 5, 1))
-    state, keepers = service.state, Keepers(service.state, ["r0s0", "stranger"])
-    with contextlib.ExitStack() as stack:
-        stack.enter_context(service.running())
-        bob = grant(state, "bob", tmp_path / "bob")
-        if doubt == "a restart":
-            stack.close()
-            stack.enter_context(service.running())
-            command(state, "grants", "apply")
-        elif doubt == "other hosts":
-            service.call("PUT", "/v1/topology", leaf_spine(1, 4, 1).to_json())
-        elif doubt == "an older grant":
-            with grants_file.editing(state.path / GRANTS_FILE, state.identity) as listed:
-                listed.allowed.append("bob:" + 16 * "0")
-        with keepers.awake(0, *[1] * (doubt == "a stranger")):
-            said = command(state, "revoke", "bob", fails=bool(doubt))
-        assert ("a restore could undo that" in said) == bool(doubt) and not admits(bob)
+def test_a_cluster_that_seems_new_may_have_silent_hosts_with_an_earlier_grant(cluster):
+    cluster.roll_back("empty")
+    cluster.file.unlink()
+    with cluster.running():
+        again = grant(cluster.state, "bob", cluster.folder / "again")
+        assert "a restore could undo that" in command(cluster.state, "revoke", "bob", fails=True)
+        with cluster.keepers.awake(0, 1):
+            command(cluster.state, "revoke", "bob")
+    cluster.roll_back()
+    with cluster.running(1, 2):
+        assert not (admits(cluster.bob) or admits(again))
 
 
 def test_bad_input_is_refused_with_its_cause_and_changes_nothing(cluster):
@@ -437,7 +427,7 @@ def test_what_a_command_writes_to_a_folder_is_synced_with_its_name(tmp_path, mon
 def test_a_new_leader_has_the_list_with_no_agent_and_new_controllers_do_not(tmp_path):
     with LocalService(tmp_path, leaf_spine(1, 1, 1), "--workers=1", count=3) as service:
         ann, bob = (grant(service.state, name, tmp_path / name) for name in ("ann", "bob"))
-        command(service.state, "revoke", "bob")
+        command(service.state, "revoke", "bob", "--hosts-down")
         service.kill(service.status().leader)
         assert (admits(ann, 120), admits(bob)) == (True, False)
     with service:

@@ -149,11 +149,11 @@ def test_no_history_revives_a_revoked_grant():
     assert min(counts.values()) > 500 and len(counts) == 3
 
 
-def _has_one(self, keepers, untold=()):
+def _has_one(self, keepers):
     return bool(hosts_in(keepers) & self._holders)
 
 
-def _has_half(self, keepers, untold=()):
+def _has_half(self, keepers):
     return 2 * len(hosts_in(keepers) & self._holders) >= len(hosts_in(keepers))
 
 

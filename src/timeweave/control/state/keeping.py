@@ -3,7 +3,7 @@
 No disk is believed to allow a grant, since any disk may be an old one. Agents hold the list in
 memory, and it names its *keepers*: the topology's hosts.
 
-1. Controllers that have all started have no list. A grant comes back if more than half of the
+1. After most controllers have restarted there is no list. A grant comes back if over half of the
    keepers show that they hold it. An agent that has restarted holds nothing, and so is no help.
 2. A list is *confirmed* once at least half of the keepers hold it, and only then is a revocation
    done. Any hosts that satisfy rule 1 include one of those, which has no earlier list.
@@ -38,7 +38,7 @@ class Keeping:
     """For one term of a leader. `present` is always the topology's host list, or empty."""
 
     def __init__(self, stored: GrantList, is_current: bool) -> None:
-        """`is_current` says that the controllers have not all started since `stored` was made."""
+        """`is_current` says that most controllers have kept running since `stored` was made."""
         self.grants = stored if is_current else None
         self._rumours = {stored.tag: stored}  # by tag, while there is no list
         self._rumour: GrantList | None = None  # all of them together
@@ -106,21 +106,18 @@ class Keeping:
             keepers = (present,) if is_over else (*grants.keepers, present)
             self.adopt(_listed(grants.allowed, grants.revoked, keepers))
 
-    def is_confirmed(self, untold: frozenset[str] = frozenset()) -> bool:
-        """Rule 2. The caller must then make sure that it still leads.
-
-        `untold` are hosts that cannot have been sent any grant that the list has dropped.
-        """
+    def is_confirmed(self) -> bool:
+        """Rule 2. The caller must then make sure that it still leads."""
         keepers = self.grants.keepers if self.grants else ()
-        return bool(keepers) and all(self._has_half(hosts, untold) for hosts in keepers)
+        return bool(keepers) and all(map(self._has_half, keepers))
 
     def unaware(self) -> set[str]:
         """The keepers that may hold an earlier list."""
         keepers = map(hosts_in, self.grants.keepers if self.grants else ())
         return set[str]().union(*keepers) - self._holders - self._down
 
-    def _has_half(self, keepers: str, untold: frozenset[str] = frozenset()) -> bool:
-        return not _is_most(len(hosts_in(keepers) - self._holders - self._down - untold), keepers)
+    def _has_half(self, keepers: str) -> bool:
+        return not _is_most(len(hosts_in(keepers) - self._holders - self._down), keepers)
 
 
 def _listed(allowed: Iterable[str], revoked: Iterable[str], keepers: Iterable[str]) -> GrantList:
