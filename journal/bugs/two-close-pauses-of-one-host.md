@@ -8,4 +8,4 @@ Models saw it once, and that host was left out. In simulation 8 of 18 such stori
 
 **Test.** `test_two_pauses_of_12_s_that_are_under_a_second_apart_cost_only_time`, which is expected to fail. It has the gap of 0.6 s.
 
-**Closed** by [one deadline](../one-deadline.md): the call finishes if its `timeout_s` leaves room, and otherwise fails inside it.
+**Expected** under [one deadline](../one-deadline.md), and not wholly mended: with an ample `timeout_s` the call finishes on 23 of 24 courses. At the default it fails inside its deadline.
