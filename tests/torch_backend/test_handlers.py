@@ -11,6 +11,7 @@ from tests.torch_backend import test_queued
 from tests.torch_backend.test_in_flight import agent, direct, filled, group, other_agent  # noqa: F401
 from tests.torch_backend.test_queued import other  # noqa: F401
 from timeweave.client import memory
+from timeweave.client.deadline import Deadline
 
 torch = pytest.importorskip("torch")
 
@@ -45,6 +46,8 @@ def test_another_groups_threads_need_no_lock_that_a_call_holds(
     from timeweave.client.torch.operands import Operands
 
     monkeypatch.setattr(memory, "INDEX_WAIT_S", 0.01)
+    # A scripted agent sends no beats, and on busy cores the first call stays open for over 20 s.
+    monkeypatch.setattr(Deadline, "note_silence", lambda *_: False)
 
     def call_the_other():
         """On a thread, as the handler's messages and queued calls are."""
