@@ -3,14 +3,14 @@
 from __future__ import annotations
 
 import ctypes
-from ctypes import POINTER, c_double, c_int32, c_int64, c_uint8, c_uint64, c_void_p
+from ctypes import POINTER, c_double, c_int32, c_int64, c_uint8, c_uint16, c_uint64, c_void_p
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
 NO_LINK = LOOSE = STRANDED = -1
-ROWS = 4
+ROWS, NO_CHOICE = 4, 0xFFFF
 PLANT, IMPROVE = range(2)
 
 _STRAND_COUNTS = "nodes members root call stream first_grain grains port lacking most_hops"
@@ -65,7 +65,9 @@ class Fabric(Structure):
         *_named(c_int64, "hosts switches leaves links width"),
         *_named(Lists, "ups downs cables_out cables_in leaf_ups leaf_downs"),
         *_named(_Int32s, "tail head leaf leaf_switch classes"),
-        ("tables", c_void_p),
+        ("trunks", Lists),
+        ("most_classes", c_int64),
+        ("choices", POINTER(c_uint16)),
         ("hops", _Bytes),
     )
 
@@ -123,7 +125,11 @@ def _array(dtype: object) -> Any:
 library = ctypes.CDLL(str(Path(__file__).with_name("native.so")))
 _lane, _some = POINTER(Lane), (_array(np.int64), c_int64)
 for _name, _result, _arguments in (
-    ("count_hops", c_int64, [POINTER(Fabric), c_int64, c_int64]),
+    (
+        "take_table",
+        c_int64,
+        [POINTER(Fabric), c_int64, _array(np.int32), _array(np.uint16), c_int64],
+    ),
     ("reprice", None, [_lane, _array(float)]),
     ("turn", None, [_lane, c_int64, c_int64, c_void_p, c_void_p, c_int64, c_void_p, c_int64]),
     ("load", None, [_lane, *_some, _array(float)]),

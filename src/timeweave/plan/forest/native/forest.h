@@ -15,7 +15,8 @@
 
 #define API __attribute__((visibility("default")))
 
-enum { NO_LINK = -1, LOOSE = -1, NO_PATH = UINT8_MAX, UNREACHED = 1 << 20, ROWS = 4 };
+enum { NO_LINK = -1, LOOSE = -1, UNREACHED = 1 << 20, ROWS = 4 };
+enum { NO_PATH = UINT8_MAX, NO_CHOICE = UINT16_MAX };
 
 typedef struct {
     const int32_t *starts, *links; /* of each host, or of each leaf */
@@ -31,7 +32,9 @@ typedef struct {
     const int32_t *tail, *head; /* by link, as the topology numbers nodes */
     const int32_t *leaf;        /* by port */
     const int32_t *leaf_switch, *classes; /* by leaf */
-    const int32_t *const *tables;         /* by last leaf: [class, switch], the next link */
+    Lists trunks;                         /* a switch's links to other switches */
+    int64_t most_classes;
+    uint16_t *choices; /* [last leaf, switch, class]: one of the switch's trunks, or NO_CHOICE */
     uint8_t *hops;                        /* [last leaf, first leaf], or NO_PATH */
 } Fabric;
 
@@ -156,6 +159,12 @@ static inline int count_of(Lists lists, int at) { return lists.starts[at + 1] - 
 
 static inline const int32_t *links_of(Lists lists, int at) {
     return lists.links + lists.starts[at];
+}
+
+/* The link on which a switch forwards a class towards a leaf, or NO_LINK. */
+static inline int next_link(const Fabric *fabric, int64_t last_leaf, int class, int at) {
+    int choice = fabric->choices[(last_leaf * fabric->switches + at) * fabric->most_classes + class];
+    return choice == NO_CHOICE ? NO_LINK : links_of(fabric->trunks, at)[choice];
 }
 
 static inline int draw(Lane *lane, int count) {

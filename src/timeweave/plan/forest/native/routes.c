@@ -9,12 +9,12 @@ enum { UP, DOWN, CLASS_TRIES = 3 };
 int follow(const Tree *tree, int first_switch, int last_leaf, int class, double *price, double most,
            int32_t *into) {
     const Fabric *fabric = tree->lane->fabric;
-    const int32_t *next = fabric->tables[last_leaf] + class * fabric->switches;
     int length = 0;
     for (int at = first_switch; at != fabric->leaf_switch[last_leaf]; length++) {
-        if (next[at] == NO_LINK || length == tree->width - 2)
+        int next = next_link(fabric, last_leaf, class, at);
+        if (next == NO_LINK || length == tree->width - 2)
             return -1;
-        const Link *link = &tree->lane->links[into[length] = next[at]];
+        const Link *link = &tree->lane->links[into[length] = next];
         if ((*price += link->price) >= most)
             return -1;
         at = link->next_switch;
@@ -185,25 +185,36 @@ bool first_route(const Tree *tree, Hop hop, int32_t *into) {
     return bidding.least < INFINITY;
 }
 
-/* Fill the hops to one leaf, and return the links of the longest path to it. Only a small fabric
- * has classes that take a longer way than the first. */
-API int64_t forest_count_hops(const Fabric *fabric, int64_t last, int64_t has_detours) {
-    int longest = 0, goal = fabric->leaf_switch[last];
+static void count_hops(const Fabric *fabric, int64_t last, bool has_detours, int *longest) {
     for (int64_t first = 0; first < fabric->leaves; first++) {
-        uint8_t *hops = &fabric->hops[last * fabric->leaves + first];
-        *hops = NO_PATH;
+        int least = NO_PATH;
         for (int class = 0; class < fabric->classes[last]; class++) {
-            const int32_t *next = fabric->tables[last] + class * fabric->switches;
             int at = fabric->leaf_switch[first], length = 0;
-            for (; next[at] != NO_LINK; length++)
-                at = fabric->head[next[at]] - (int)fabric->hosts;
-            if (at != goal)
+            for (int next; (next = next_link(fabric, last, class, at)) != NO_LINK; length++)
+                at = fabric->head[next] - (int)fabric->hosts;
+            if (at != fabric->leaf_switch[last])
                 continue;
-            longest = length > longest ? length : longest;
-            *hops = (uint8_t)(length < *hops ? length : *hops < NO_PATH ? *hops : NO_PATH - 1);
+            *longest = length > *longest ? length : *longest;
+            least = length < least ? length : least < NO_PATH ? least : NO_PATH - 1;
             if (!has_detours)
                 break;
         }
+        fabric->hops[last * fabric->leaves + first] = (uint8_t)least;
     }
+}
+
+/* Take in a leaf's forwarding table, [class, switch], and return the links of the longest path to
+ * it. `place` has each trunk's place among its switch's. Only a small fabric has classes that take
+ * a longer way than the first. */
+API int64_t forest_take_table(const Fabric *fabric, int64_t last, const int32_t *table,
+                              const uint16_t *place, int64_t has_detours) {
+    uint16_t *choices = fabric->choices + last * fabric->switches * fabric->most_classes;
+    for (int64_t at = 0; at < fabric->switches; at++, choices += fabric->most_classes)
+        for (int class = 0; class < fabric->classes[last]; class++) {
+            int link = table[class * fabric->switches + at];
+            choices[class] = link == NO_LINK ? NO_CHOICE : place[link];
+        }
+    int longest = 0;
+    count_hops(fabric, last, has_detours, &longest);
     return longest;
 }
