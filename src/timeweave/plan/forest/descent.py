@@ -3,6 +3,9 @@
 from __future__ import annotations
 
 import logging
+import math
+import time
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -10,6 +13,7 @@ from timeweave.plan.forest import tuning
 from timeweave.plan.forest.proofs import Proof
 from timeweave.plan.forest.search import Search
 from timeweave.plan.forest.strands import Strands
+from timeweave.plan.options import Options
 
 log = logging.getLogger(__name__)
 
@@ -24,6 +28,7 @@ class Descent:
             is_dear = search.is_warm or search.is_wide
             self._goal = tuning.DEAR_GOAL if is_dear else tuning.SHALLOW_GOAL
         self._cool, self._first_work = tuning.COOL, search.lanes.work
+        self._began_s = time.monotonic()
         self._most_work = float(np.clip(tuning.WORK_A_SEND * search.least_sends, *tuning.MOST_WORK))
         self._most_work *= 1 if search.shape.is_free else tuning.SHALLOW_WORK
         self._links = len(search.calls) * len(search.rate)
@@ -38,23 +43,17 @@ class Descent:
             self.finish_s /= tuning.WORTH_A_CHANGE
         self._sharpen()
         for turn in range(tuning.ROUNDS if search.shape.is_free else 1):
-            if self._is_done():
-                self._keep()
-                break
             before_s = self.finish_s
             search.options.progress("trees and routes", turn / tuning.ROUNDS)
             if turn:
                 self._mix()
             price, soft_s = search.mean_price.copy(), search.usual_s
             self._polish()
-            if not self._is_done() and soft_s > self._aim_s * (1 + self._goal) / 2:
-                enough_s = search.time_s / self._goal
-                self._proof.try_fills(search.fill / search.fill.max(), enough_s)
-                self._proof.try_prices(price, enough_s, tuning.PRICE_STEPS * bool(turn))
-                self._proof.try_prices(search.mean_price, enough_s)
+            if not self._is_near() and soft_s > self._aim_s * (1 + self._goal) / 2:
+                self._prove(price, tuning.PRICE_STEPS * bool(turn))
             self._keep()
             log.debug("round %d: %.6g s over %.6g s", turn, search.time_s, self._proof.bound_s)
-            if turn and self.finish_s > tuning.STALLED * before_s:
+            if self._is_done() or (turn and self.finish_s > tuning.STALLED * before_s):
                 break
             self._cool -= tuning.COOLING
             self._allow(turn + 1)
@@ -66,16 +65,21 @@ class Descent:
 
     def _sharpen(self) -> None:
         search, proof, sharpness = self._search, self._proof, tuning.FIRST_SHARPNESS
+        parts = iter(tuning.SHARPENING_PARTS)
+        until = next(parts)
         while sharpness < tuning.MIXING_SHARPNESS and not self._is_done():
             before_s = search.usual_s
             self._step(sharpness)
             gain = abs(1 - search.usual_s / before_s) * (search.usual_s > self._aim_s)
-            if gain < tuning.SETTLED / sharpness:
+            if gain < tuning.SETTLED / sharpness or self._progress() > until:
                 if search.usual_s > tuning.DOUBTED * self._aim_s:
                     proof.try_prices(search.mean_price, search.usual_s / tuning.DOUBTED)
                     self._allow(0)
-                sharpness *= tuning.SHARPENING
-                if sharpness > tuning.MIXING_SHARPNESS / 2:
+                sharpness, until = sharpness * tuning.SHARPENING, next(parts, 1.0)
+                if (
+                    sharpness > tuning.MIXING_SHARPNESS / 2
+                    or search.time_s > (1 + 2 / sharpness) * search.usual_s
+                ):
                     search.refine(0.5 / sharpness, growth=0.25)
 
     def _mix(self) -> None:
@@ -88,24 +92,33 @@ class Descent:
 
     def _polish(self) -> None:
         search = self._search
-        for sharpness in tuning.POLISHING:
-            peaks_s = [np.inf] * 2
+        for left, sharpness in zip(
+            range(len(tuning.POLISHING), 0, -1), tuning.POLISHING, strict=True
+        ):
+            peaks_s, until = [np.inf] * 2, 1 - (1 - self._progress()) * (1 - 1 / left)
             while not self._is_done() and search.time_s < (1 - 0.1 / sharpness) * peaks_s[-2]:
                 peaks_s.append(search.time_s)
                 self._step(sharpness)
                 search.refine(0.5 / sharpness, growth=0.04)
+                if self._progress() > until:
+                    break
+
+    def _prove(self, soft_price: np.ndarray, steps: Sequence[int]) -> None:
+        search, enough_s = self._search, self._search.time_s / self._late_goal()
+        self._proof.try_fills(search.fill / search.fill.max(), enough_s)
+        if soft_price.any():
+            self._proof.try_prices(soft_price, enough_s, steps)
+            self._proof.try_prices(search.mean_price, enough_s)
 
     def _step(self, sharpness: float) -> None:
         search = self._search
         search.step(sharpness, self._aim_s, self._cool, self._expired)
-        found = (
-            search.time_s * 1e3,
-            search.usual_s * 1e3,
-            self._aim_s * 1e3,
-            search.strands.nodes,
-            search.lanes.work / 1e6,
+        found = search.time_s, search.usual_s, self._aim_s, search.strands.nodes, self._spent()
+        log.debug(
+            "sharpness %.0f: %.5g s, usually %.5g, aim %.5g; %d nodes; %.2f spent",
+            sharpness,
+            *found,
         )
-        log.debug("%.0f: %.4f ms, usual %.4f aim %.4f, %d nodes, work %.0f", sharpness, *found)
 
     def _allow(self, turn: int) -> None:
         aim_s = self._aim_s
@@ -122,16 +135,41 @@ class Descent:
             self.time_s, self.finish_s = search.time_s, finish_s
             self.best = search.strands if self._is_done() else search.strands.snapshot()
 
+    def _spent(self) -> float:
+        return (self._search.lanes.work - self._first_work) / self._most_work
+
+    def _progress(self) -> float:
+        """The part of its work or of its time that has gone, so that sharp prices get their turn.
+
+        The clock counts only if the work would clearly outlast the time, which cuts it short.
+        """
+        options, spent = self._hurried(), self._spent()
+        if options.deadline is None:
+            return spent
+        taken_s = time.monotonic() - self._began_s
+        if (part := taken_s / (taken_s + options.left_s())) < max(
+            spent, tuning.SHARPENING_PARTS[0]
+        ):
+            return spent
+        options.cut_short.set()
+        return part
+
+    def _late_goal(self) -> float:
+        return self._goal + math.sqrt(self._spent()) * max(tuning.LATE_GOAL - self._goal, 0)
+
+    def _is_near(self) -> bool:
+        return min(self._search.time_s, self.time_s) <= self._late_goal() * self._aim_s
+
     def _is_done(self) -> bool:
-        search = self._search
-        spent = (search.lanes.work - self._first_work) / self._most_work
-        goal = self._goal + spent**0.5 * max(tuning.LATE_GOAL - self._goal, 0)
-        is_near = min(search.time_s, self.time_s) <= goal * self._aim_s
-        return is_near or spent > 1 or self._expired()
+        return self._is_near() or self._spent() > 1 or self._expired()
 
     def _expired(self) -> bool:
-        if self._search.lanes.work < self._first_work + tuning.HURRIED_WORK:
-            return False
+        is_hurried = self._search.lanes.work < self._first_work + tuning.HURRIED_WORK
+        return not is_hurried and self._hurried().expired()
+
+    def _hurried(self) -> Options:
+        """With a deadline that leaves time for what follows the search. The proof keeps it too."""
         closing_s = tuning.CLOSING_S_PER_NODE * self._search.strands.nodes
         closing_s += tuning.CLOSING_S_PER_CALL_LINK * self._links
-        return self._search.options.leaving(closing_s).expired()
+        self._proof.reserve_s = closing_s
+        return self._search.options.leaving(closing_s)

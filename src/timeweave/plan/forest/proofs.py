@@ -33,6 +33,7 @@ class Proof:
         self._workloads, self._options, self._threads = workloads, options, threads
         self._copies, self._shared = copies or [1] * len(workloads), workloads[0]
         self.load = np.zeros(len(self._shared.rate)) if load is None else load
+        self.reserve_s = 0.0  # by which it stops before the deadline
         self.parts = divisions(self._shared)
         cut = tightest_cut(workloads, self.parts, copies, load)
         self.price, self.bound_s = cut.price(self._shared), cut.time_s
@@ -75,12 +76,13 @@ class Proof:
 
     def try_each(self, prices: Iterable[np.ndarray], enough_s: float) -> None:
         """Keep the best of these certificates. It stops once the bound is `enough_s`."""
+        options = self._options.leaving(self.reserve_s)
         for price in prices:
-            if self.bound_s >= enough_s or self._options.expired():
+            if self.bound_s >= enough_s or options.expired():
                 return
             if price.tobytes() not in self._tried and price.any():
                 self._tried.add(price.tobytes())
-                if (time_s := self._proved_s(price, self._options)) > self.bound_s:
+                if (time_s := self._proved_s(price, options)) > self.bound_s:
                     self.price, self.bound_s, self.aim_s = price, time_s, max(self.aim_s, time_s)
 
     def _proved_s(self, price: np.ndarray, options: Options) -> float:

@@ -14,6 +14,7 @@ STALLED = 0.999  # a round that does not end below this part of the best time is
 # passes, and sharp ones level the top.
 PLANTING_SHARPNESS = 4.0, 64.0  # the second is for a wide all-to-all, whose strands are all tiny
 FIRST_SHARPNESS, SHARPENING, MIXING_SHARPNESS = 16.0, 1.6, 64.0
+SHARPENING_PARTS = 0.3, 0.42, 0.55  # of the work or the time, by which each of those stages ends
 POLISHING = 64.0, 110.0, 200.0, 400.0
 SETTLED = 0.12  # prices are sharpened after a pass that gains less than this over the sharpness
 MIXING_PASSES = 12  # of each later round
