@@ -13,26 +13,33 @@ NO_LINK = LOOSE = STRANDED = -1
 ROWS, NO_CHOICE = 4, 0xFFFF
 PLANT, IMPROVE = range(2)
 
-_STRAND_COUNTS = "nodes members root call stream first_grain grains port lacking most_hops"
-STRAND = np.dtype(
-    [("first", "i8"), ("bytes", "f8")]
-    + [(name, "i4") for name in (*_STRAND_COUNTS.split(), "is_summed", "is_steady")]
-)
-LINK = np.dtype(
-    [("price", "f8"), ("load", "f8"), ("per_byte", "f4"), ("latency_s", "f4")]
-    + [(name, "i4") for name in ("next_switch", "is_logged")]
-)
-CHANGE = np.dtype([("link", "i8"), ("bytes", "f8")])
-SEND = np.dtype(
-    [(name, "i8") for name in ["chunk", "route", "depth", "flight_ps", "flown_ps", "relay"]]
-)
-NOTE_BYTES, SEEN_BYTES, REACHED_BYTES, QUEUED_BYTES = 16, 16, 32, 16
-
-_Int32s, _Int64s, _Bytes = POINTER(c_int32), POINTER(c_int64), POINTER(c_uint8)
-
 
 def _named(kind: Any, names: str) -> list[tuple[str, Any]]:
     return [(name, kind) for name in names.split()]
+
+
+STRAND = np.dtype(
+    [
+        ("first", "i8"),
+        ("bytes", "f8"),
+        *_named("i4", "nodes members root call stream first_grain grains port lacking most_hops"),
+        ("layer", "i4"),
+        *_named("i2", "is_summed is_steady"),
+    ]
+)
+LINK = np.dtype(
+    [
+        *_named("f8", "price load"),
+        *_named("f4", "per_byte latency_s"),
+        ("next_switch", "i4"),
+        *_named("i2", "is_logged is_of_kind"),
+    ]
+)
+CHANGE = np.dtype([("link", "i8"), ("bytes", "f8")])
+SEND = np.dtype(_named("i8", "chunk route depth flight_ps flown_ps relay"))
+NOTE_BYTES, SEEN_BYTES, REACHED_BYTES, QUEUED_BYTES = 16, 16, 32, 16
+
+_Int32s, _Int64s, _Bytes = POINTER(c_int32), POINTER(c_int64), POINTER(c_uint8)
 
 
 class Structure(ctypes.Structure):
@@ -130,7 +137,7 @@ for _name, _result, _arguments in (
         c_int64,
         [POINTER(Fabric), c_int64, _array(np.int32), _array(np.uint16), c_int64],
     ),
-    ("reprice", None, [_lane, _array(float)]),
+    ("reprice", None, [_lane, _array(float), c_int64]),
     ("turn", None, [_lane, c_int64, c_int64, c_void_p, c_void_p, c_int64, c_void_p, c_int64]),
     ("load", None, [_lane, *_some, _array(float)]),
     ("coarseness", None, [_lane, *_some, _array(float)]),

@@ -23,7 +23,7 @@ from timeweave.plan.forest.proofs import Proof
 from timeweave.plan.forest.rules import with_rules
 from timeweave.plan.forest.search import NeedsRelay
 from timeweave.plan.forest.sends import Sends
-from timeweave.plan.forest.strands import Call
+from timeweave.plan.forest.strands import Call, Kind
 from timeweave.plan.options import Options
 
 
@@ -64,8 +64,12 @@ def _plan(
     nothing = np.zeros(len(shared.rate))
     load = sum(kept.values(), nothing)
     workloads = with_rules(list(map(_without_cramped_relays, groups)), copies, load)
+    numbers = {group.kind for group in groups}
+    kinds = {
+        it: Kind(it, kept.get(it, nothing)) for it in numbers if len(numbers | kept.keys()) > 1
+    }
     calls = [
-        Call(workload, it.copies, it.rooms, _usable(it.previous, shared))
+        Call(workload, it.copies, it.rooms, _usable(it.previous, shared), kinds.get(it.kind))
         for workload, it in zip(workloads, groups, strict=True)
     ]
     proof = Proof(workloads, options, copies, load, threads)
@@ -78,7 +82,7 @@ def _plan(
             break
         options.say(f"{sum(over)} groups send their sums straight, for want of relay buffers")
         calls = [call.sent_straight() if it else call for call, it in zip(calls, over, strict=True)]
-    loads = {kind: kept.get(kind, nothing).copy() for kind in {group.kind for group in groups}}
+    loads = {kind: kept.get(kind, nothing).copy() for kind in numbers}
     for group, sends in zip(groups, flow.sends, strict=True):
         loads[group.kind][sends.load.at] += sends.load.values * group.copies
     schedules = [

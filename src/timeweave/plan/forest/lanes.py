@@ -25,6 +25,7 @@ class Lanes:
     def __init__(
         self,
         count: int,
+        layers: int,
         shared: Workload,
         aim_s: float,
         parts: tuple[binding.Fabric, binding.Forest, binding.Rules],
@@ -33,12 +34,13 @@ class Lanes:
         """A link's fill is its time over `aim_s`."""
         (fabric, forest, rules), topology, rate = parts, shared.topology, shared.rate
         self._map = threads.map if count > 1 else map
-        self._links = np.zeros((count, len(rate)), binding.LINK)
+        self._links = np.zeros((count, layers, len(rate)), binding.LINK)
+        self._links["is_of_kind"][:, 1:], self._rate = True, np.where(rate > 0, rate, 1.0)
         self._links["price"] = np.where(rate > 0, 1.0, np.inf)
-        self._links["per_byte"] = 1 / (np.where(rate > 0, rate, 1.0) * aim_s)
+        self._links["per_byte"] = 1 / (self._rate * aim_s)
         self._links["latency_s"] = topology.latency_ps / PS_PER_S
         self._links["next_switch"] = topology.head - fabric.hosts
-        self._news = np.zeros((2, count, len(rate) + NEWS_CHANGES), binding.CHANGE)
+        self._news = np.zeros((2, count, (1 + layers) * len(rate) + NEWS_CHANGES), binding.CHANGE)
         hosts, states = fabric.hosts, fabric.hosts + 2 * fabric.leaves
         self.all = [
             binding.Lane(
@@ -46,7 +48,7 @@ class Lanes:
                 forest=forest,
                 rules=rules,
                 links=links,
-                log=np.zeros(len(rate), binding.CHANGE),
+                log=np.zeros(layers * len(rate), binding.CHANGE),
                 random=number,
                 rows=np.zeros(binding.ROWS * fabric.width + 16, np.int32),
                 notes=np.zeros((hosts, binding.NOTE_BYTES), np.uint8),
@@ -63,21 +65,30 @@ class Lanes:
         ]
 
     @property
-    def load(self) -> np.ndarray:
+    def loads(self) -> np.ndarray:
+        """`[layer, link]`. The first layer has all bytes, and each of the others one kind's."""
         return self._links[0]["load"].copy()
 
     @property
+    def load(self) -> np.ndarray:
+        return self._links[0, 0]["load"].copy()
+
+    @property
     def price(self) -> np.ndarray:
-        return self._links[0]["price"].copy()
+        return self._links[0, 0]["price"].copy()
 
     @property
     def work(self) -> int:
         """All that the lanes have done, in units of about 30 ns."""
         return sum(lane.work for lane in self.all)
 
-    def reprice(self, load: np.ndarray) -> None:
+    def limit_kinds(self, times_s: np.ndarray) -> None:
+        """How long each kind may take alone. It holds from the next `reprice`."""
+        self._links["per_byte"][:, 1:] = 1 / np.outer(times_s, self._rate)
+
+    def reprice(self, loads: np.ndarray) -> None:
         """Call this whenever the rules' sharpness or top has changed."""
-        list(self._map(lambda lane: library.forest_reprice(lane, load), self.all))
+        list(self._map(lambda lane: library.forest_reprice(lane, loads, loads.size), self.all))
 
     def run(self, task: int, strands: np.ndarray, rounds: int, expired: Callable[[], bool]) -> None:
         """Plant or improve these strands, in about this order, until the time is up."""

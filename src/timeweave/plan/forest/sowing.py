@@ -10,6 +10,7 @@ from timeweave.model.schedule import Schedule
 from timeweave.plan.build import route_ends
 from timeweave.plan.forest import binding, tuning
 from timeweave.plan.forest.cutting import cutting_of, is_wide, repeats_of
+from timeweave.plan.forest.kinds import Layers
 from timeweave.plan.forest.proofs import Proof
 from timeweave.plan.forest.sends import METHOD
 from timeweave.plan.forest.shapes import Shape
@@ -23,6 +24,7 @@ def sown(
     shape: Shape,
     options: Options,
     proof: Proof,
+    layers: Layers,
     place: np.ndarray,
     width: int,
 ) -> Strands:
@@ -41,12 +43,13 @@ def sown(
     filling = [(most - 1) / it.repeats for most, it in zip(hops, cuttings, strict=True)]
     strands = Strands(calls, cuttings, 1 + np.array(filling) * (not shape.is_free), width)
     ports = np.bincount(topology.tail[rate > 0], minlength=len(topology.hosts))
-    for number, (workload, copies, _, previous) in enumerate(calls):
+    for number, (workload, copies, _, previous, _) in enumerate(calls):
         first, (start, stop) = strands.count, strands.streams.first[number : number + 2]
+        layer = layers.of_call[number]
         is_pair, members = workload.collective == "all-to-all", len(workload.hosts)
         new = _inherit(strands, number, place, previous) if previous else np.arange(stop - start)
         root, _, size, grains = (column[start + new] for column in strands.streams[1:])
-        wanted = size * (copies / (thin_rate * aim_s * tuning.FIRST_PART))
+        wanted = size * (copies / (thin_rate * layers.aims_s[layer] * tuning.FIRST_PART))
         parts = 2 ** np.ceil(np.log2(wanted.clip(1, tuning.MOST_GRAINS))).astype(np.int64)
         # Any pair may be the hot one, so each starts on all of its ports, if they are not too many.
         varies = is_pair and workload.varying and not is_wide(workload)
@@ -57,6 +60,7 @@ def sown(
         seats = int(np.clip(0 if is_pair else members // 2, *tuning.SEATS)) * shape.is_free
         added = strands.sow(number, Seedlings(new[stream], first_grain, count), place, seats)
         records = strands.records
+        records["layer"][first:] = layer
         records["most_hops"][first:], records["is_steady"][first:] = hops[number], varies
         if varies:
             is_even = (spread == ports[root]) & (grains >= spread)

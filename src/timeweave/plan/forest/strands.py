@@ -15,6 +15,13 @@ from timeweave.plan.forest.cutting import Cutting, offsets_at
 from timeweave.plan.ragged import offsets_of
 
 
+class Kind(NamedTuple):
+    """Calls that are in flight together, and perhaps without the others."""
+
+    number: int
+    load: np.ndarray  # on each link, of those of them that keep their schedules
+
+
 class Call(NamedTuple):
     """A call to plan. All the calls of one search share a topology and its usable links."""
 
@@ -22,6 +29,7 @@ class Call(NamedTuple):
     copies: int = 1  # twins, which all take the same trees
     rooms: np.ndarray | None = None  # what it may hold on each of its hosts, if not a shared buffer
     previous: Schedule | None = None  # one that is running, whose trees it keeps where it can
+    kind: Kind | None = None
 
     @property
     def passes_on(self) -> np.ndarray:

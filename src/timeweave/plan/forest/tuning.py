@@ -18,7 +18,7 @@ SHARPENING_PARTS = 0.3, 0.42, 0.55  # of the work or the time, by which each of 
 POLISHING = 64.0, 110.0, 200.0, 400.0
 SETTLED = 0.12  # prices are sharpened after a pass that gains less than this over the sharpness
 MIXING_PASSES = 12  # of each later round
-LEVELLING = 16.0, 48.0  # of the passes that spare no link
+LEVELLING = (16.0, 48.0), (16.0, 32.0, 64.0, 64.0)  # passes that spare no link; for agents' skews
 HOT_EXPONENT = 4.0  # a link is left alone if its price is this many powers of e below the top's,
 COOL, COOLING = 0.99, 0.03  # or if it is under this part of the bound, which each round lowers
 CHANCES = 0.5, 5.0  # of a visit: where only peaks are left, and where everything is too full
@@ -66,6 +66,8 @@ POPULAR, WORTH_SPARING = 0.3, 1.03
 # Where counts vary, a pair takes a longer route only if that is emptier by this part of the time.
 # Every further switch is one more whose fault would have its group replanned.
 LONGER_GAIN = 0.05
+# Levelling the sum of all kinds of calls may make one kind alone slower by about this much.
+KIND_SLACK, MOST_KINDS = 1.1, 6
 WORTH_A_CHANGE = 1.01  # what a search must gain before running groups get other routes
 ROOM_SLOWING = 1.2  # of a call whose sums overfill a relay, at each try
 

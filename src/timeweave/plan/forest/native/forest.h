@@ -45,7 +45,8 @@ typedef struct {
     int32_t port;    /* if not negative, it is planted on its sender's port of this number */
     int32_t lacking; /* seats that it found too few by, or STRANDED */
     int32_t most_hops;
-    int32_t is_summed, is_steady; /* a steady strand moves only for a large gain */
+    int32_t layer; /* of its kind, or 0 */
+    int16_t is_summed, is_steady; /* a steady strand moves only for a large gain */
 } Strand;
 
 enum { STRANDED = -1 };
@@ -58,11 +59,14 @@ typedef struct {
     int32_t *routes; /* [node, width]; NO_LINK follows a route's last link */
 } Forest;
 
+/* The first layer of links carries all strands. Each further one has the same links for one kind of
+ * call alone, and is full when that kind takes as long as it may. */
 typedef struct {
     double price; /* infinite if the link may not be used */
     double load;  /* whole bytes, so that sums are exact in any order */
     float per_byte, latency_s;
-    int32_t next_switch, is_logged;
+    int32_t next_switch;
+    int16_t is_logged, is_of_kind;
 } Link;
 
 typedef struct {
@@ -122,7 +126,7 @@ typedef struct {
     const Fabric *fabric;
     const Forest *forest;
     const Rules *rules;
-    Link *links;
+    Link *links; /* [layer, link] */
     Change *log; /* the links that it has changed since its last proposal, with their loads then */
     int64_t logged;
     uint64_t random;
@@ -196,7 +200,8 @@ static inline double exponential(double x) {
 
 static inline void set_load(const Rules *rules, Link *link, double load) {
     link->load = load;
-    link->price = exponential(rules->sharpness * (load * link->per_byte - rules->top));
+    double top = link->is_of_kind ? 1 : rules->top;
+    link->price = exponential(rules->sharpness * (load * link->per_byte - top));
 }
 
 /* What these further bytes would pay on a link. */
@@ -210,6 +215,11 @@ static inline double link_cost(const Rules *rules, const Link *link, double byte
 #define EACH_LINK(at, tree, route)                                                                 \
     for (const int32_t *at = (route), *at##_end = at + (tree)->width;                              \
          at < at##_end && *at != NO_LINK; at++)
+
+/* `offset` is that of the first layer, and then that of the strand's kind if it has one. */
+#define EACH_LAYER(offset, tree)                                                                   \
+    for (int64_t offset = 0, last = (tree)->strand->layer * (tree)->lane->fabric->links;           \
+         offset <= last; offset += last ? last : 1)
 
 static inline int32_t *route_of(const Tree *tree, int node) {
     return tree->routes + node * tree->width;

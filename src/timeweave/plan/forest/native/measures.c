@@ -1,13 +1,14 @@
 /* What Python asks about many strands at once. */
 #include "forest.h"
 
-/* Add the strands' bytes to `load`. */
+/* Add the strands' bytes to `load`, which has every layer. */
 API void forest_load(Lane *lane, const int64_t *strands, int64_t count, double *load) {
     for (int64_t at = 0; at < count; at++) {
         Tree tree = tree_of(lane, strands[at]);
         for (int node = 0; node < tree.strand->nodes; node++)
             if (has_hop(&tree, node))
-                EACH_LINK(link, &tree, route_of(&tree, node)) load[*link] += tree.strand->bytes;
+                EACH_LAYER(offset, &tree) EACH_LINK(link, &tree, route_of(&tree, node))
+                    load[offset + *link] += tree.strand->bytes;
     }
 }
 

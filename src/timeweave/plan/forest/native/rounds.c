@@ -114,7 +114,7 @@ API void forest_turn(Lane *lane, int64_t own, int64_t lanes, const Change *heard
             continue;
         if (lanes == 1) {
             improve(&tree, node);
-        } else if (end - news + lane->fabric->links + 2 < lane->news_size &&
+        } else if (end - news + 2 * lane->fabric->links + 2 < lane->news_size &&
                    saved - lane->saved + saved_length(&tree) <= lane->saved_size) {
             save(&tree, saved);
             improve(&tree, node);
