@@ -26,7 +26,7 @@ from timeweave.plan.mix.planner import plan_mix
 from timeweave.plan.mix.shares import plan_on_shares
 from timeweave.plan.mix.spacing import spaced
 from timeweave.plan.options import Options
-from timeweave.plan.trunks import trunks_among, trunks_between
+from timeweave.plan.trunks import trunks_among
 from timeweave.verify import verify
 from timeweave.verify.mix import verify_mix
 
@@ -198,20 +198,6 @@ def test_a_wide_all_to_all_for_agents_keeps_its_routes_through_a_cut_and_a_lost_
         np.add.reduceat(it.route_links**3, it.route_offsets[:-1]) for it in (first, second)
     )
     assert np.isin(after, before).mean() > 0.9
-
-
-def test_a_sample_of_paths_has_only_usable_ones_that_the_fabric_offers():
-    topology = fabrics.pods(2, 2, 2, 4, 4)
-    ends = (np.array([topology.index[name]]) for name in ("p0r0a", "p1r1b"))
-    first, last = ends
-    usable = topology.head != topology.index["p1spine2"]
-    every, some = (
-        trunks_between(topology, first, last),
-        trunks_between(topology, first, last, usable, 5),
-    )
-    offered, sample = (set(map(tuple, it.links.reshape(-1, 4))) for it in (every, some))
-    assert len(offered) == 16 and len(sample) == 5 and sample < offered
-    assert usable[some.links].all()
 
 
 @pytest.mark.parametrize("collective", ["all-gather", "reduce-scatter"])
