@@ -29,8 +29,9 @@ class Descent:
             self._goal = tuning.DEAR_GOAL if is_dear else tuning.SHALLOW_GOAL
         self._cool, self._first_work = tuning.COOL, search.lanes.work
         self._began_s = time.monotonic()
-        self._most_work = float(np.clip(tuning.WORK_A_SEND * search.least_sends, *tuning.MOST_WORK))
-        self._most_work *= 1 if search.shape.is_free else tuning.SHALLOW_WORK
+        self._budget = float(np.clip(tuning.WORK_A_SEND * search.least_sends, *tuning.MOST_WORK))
+        self._budget *= 1 if search.shape.is_free else tuning.SHALLOW_WORK
+        self._round_work, self._most_work = 0, self._budget
         self._links = len(search.calls) * len(search.rate)
         self.best, self.time_s, self.finish_s = search.strands, np.inf, np.inf
 
@@ -43,7 +44,7 @@ class Descent:
             self.finish_s /= tuning.WORTH_A_CHANGE
         self._sharpen()
         for turn in range(tuning.ROUNDS if search.shape.is_free else 1):
-            before_s = self.finish_s
+            before = self.finish_s / self._proof.bound_s
             search.options.progress("trees and routes", turn / tuning.ROUNDS)
             if turn:
                 self._mix()
@@ -53,8 +54,12 @@ class Descent:
                 self._prove(price, tuning.PRICE_STEPS * bool(turn))
             self._keep()
             log.debug("round %d: %.6g s over %.6g s", turn, search.time_s, self._proof.bound_s)
-            if self._is_done() or (turn and self.finish_s > tuning.STALLED * before_s):
+            if turn and self.finish_s / self._proof.bound_s > tuning.STALLED * before:
                 break
+            self._round_work = search.lanes.work - self._first_work
+            if self._is_near() or self._round_work > tuning.MOST_WORK[1] * 0.8 or self._expired():
+                break
+            self._most_work = min(self._round_work + self._budget, tuning.MOST_WORK[1])
             self._cool -= tuning.COOLING
             self._allow(turn + 1)
         return self.best
@@ -136,7 +141,9 @@ class Descent:
             self.best = search.strands if self._is_done() else search.strands.snapshot()
 
     def _spent(self) -> float:
-        return (self._search.lanes.work - self._first_work) / self._most_work
+        """The part of this round's work."""
+        done = self._search.lanes.work - self._first_work
+        return (done - self._round_work) / (self._most_work - self._round_work)
 
     def _progress(self) -> float:
         """The part of its work or of its time that has gone, so that sharp prices get their turn.
@@ -155,7 +162,8 @@ class Descent:
         return part
 
     def _late_goal(self) -> float:
-        return self._goal + math.sqrt(self._spent()) * max(tuning.LATE_GOAL - self._goal, 0)
+        spent = min((self._search.lanes.work - self._first_work) / self._budget, 1)
+        return self._goal + math.sqrt(spent) * max(tuning.LATE_GOAL - self._goal, 0)
 
     def _is_near(self) -> bool:
         return min(self._search.time_s, self.time_s) <= self._late_goal() * self._aim_s

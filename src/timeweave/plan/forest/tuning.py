@@ -5,7 +5,7 @@ GOAL, SMALL_GOAL = 1.002, 1.0005  # of the bound, for the fullest link
 LATE_GOAL = 1.016  # towards which the goal rises as the work is spent
 SHALLOW_GOAL, DEAR_GOAL = 1.002, 1.01  # the second is for a wide call, or for running groups
 SMALL_SENDS = 20_000  # a job that needs no more is searched in under a second
-WORK_A_SEND, MOST_WORK = 1500, (60_000_000, 400_000_000)  # for each that is needed; and its limits
+WORK_A_SEND, MOST_WORK = 1500, (60_000_000, 400_000_000)  # of a round; none goes beyond the last
 HURRIED_WORK = 1_000_000  # which is done even after a deadline
 ROUNDS, SHALLOW_WORK = 6, 0.25  # shallow trees get one round, and this part of the work
 STALLED = 0.999  # a round that does not end below this part of the best time is the last
@@ -27,12 +27,13 @@ PLANTING_OFFERS = 2, 12  # of a few routes each; the second is for a small job
 DETOUR_CHANCE, SMALL_DETOUR_CHANCE = 0.25, 0.02
 
 # Lanes. Each round of a pass is some milliseconds of work, and a small part of any link's strands.
-LANES, LANES_FROM_NODES = 8, 200_000
+LANES, LANES_FROM_NODES = 8, 80_000
 ROUND_WORK, PASS_ROUNDS = 100_000, (12, 200)
 
 # Strands.
 MOST_NODES = 6_000_000  # beyond them, no strand is halved. Each takes about 40 bytes
-CHEAP_NODES, CHEAP_GROWTH = 800_000, 32  # up to both, strands are halved as if they were so many
+# A halving adds a part of the nodes, or else of twice the first ones, within these limits.
+CHEAP_NODES = 60_000, 800_000
 FIRST_PART = 1 / 6  # of a thin link, that a strand takes at first
 SEATS = 2, 8  # for guests: half as many as a tree has members, within these limits
 MOST_GRAINS = 4096
@@ -41,7 +42,7 @@ SPREAD_ROUTES = 8  # on each port, at most, over which a call whose counts vary 
 MOST_TABLE_ENTRIES = 1 << 28  # beyond them, only some of the routes to each leaf are tried
 
 # Trees. Each hop after the first loses a period, and adds its latency to the whole step.
-FIRST_HOPS, REPEATS = 6, 2048
+FIRST_HOPS, REPEATS = 6, 2048  # each later round allows one more hop
 LEAST_PIECE_BYTES, FINEST_PIECE_BYTES = 64, 16  # of a stream; the second is for tiny relay buffers
 SLOW = 1.05  # of the bound; a host whose ports would need longer for direct trees gets a deputy
 FLIGHT_PART = 0.001  # of the bound, by which a tree's latency may pass the planted trees' longest
@@ -73,7 +74,7 @@ ROOM_SLOWING = 1.2  # of a call whose sums overfill a relay, at each try
 
 # Certificates. One is tried with a price of 1 on the links that cost over these parts of the usual
 # price, and then with so many steps up to that price.
-PRICED_FROM, PRICE_STEPS = (0.5, 0.2, 0.7, 0.03), (2, 4, 16)
+PRICED_FROM, PRICE_STEPS = (0.5, 0.3, 0.65, 0.15, 0.03), (2, 4, 16)
 PRICE_MEMORY = 0.15  # the latest pass's part in the mean of the prices
 FULL, NEARLY_FULL = 0.99, 0.9  # of the fullest link's time: for one link, and a tier's mean
 DOUBTED = 1.015  # if soft prices settle this far above the bound, the bound may be at fault
