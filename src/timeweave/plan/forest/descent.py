@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import logging
-import math
 import time
 from collections.abc import Sequence
 
@@ -23,7 +22,7 @@ class Descent:
 
     def __init__(self, search: Search, proof: Proof) -> None:
         self._search, self._proof = search, proof
-        self._goal = tuning.SMALL_GOAL if search.is_small else tuning.GOAL
+        self._goal = tuning.GOAL
         if not search.shape.is_free:
             is_dear = search.is_warm or search.is_wide
             self._goal = tuning.DEAR_GOAL if is_dear else tuning.SHALLOW_GOAL
@@ -163,7 +162,7 @@ class Descent:
 
     def _late_goal(self) -> float:
         spent = min((self._search.lanes.work - self._first_work) / self._budget, 1)
-        return self._goal + math.sqrt(spent) * max(tuning.LATE_GOAL - self._goal, 0)
+        return self._goal + spent * max(tuning.LATE_GOAL - self._goal, 0)
 
     def _is_near(self) -> bool:
         return min(self._search.time_s, self.time_s) <= self._late_goal() * self._aim_s

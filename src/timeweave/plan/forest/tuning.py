@@ -1,7 +1,7 @@
 """The search's constants. journal/one-search.md says what they were measured on."""
 
 # When it stops. Work is counted in units of about 30 ns, so that no clock decides the result.
-GOAL, SMALL_GOAL = 1.002, 1.0005  # of the bound, for the fullest link
+GOAL = 1.0003  # of the bound, for the fullest link
 LATE_GOAL = 1.016  # towards which the goal rises as the work is spent
 SHALLOW_GOAL, DEAR_GOAL = 1.002, 1.01  # the second is for a wide call, or for running groups
 SMALL_SENDS = 20_000  # a job that needs no more is searched in under a second
@@ -22,6 +22,7 @@ LEVELLING = (16.0, 48.0), (16.0, 32.0, 64.0, 64.0)  # passes that spare no link;
 HOT_EXPONENT = 4.0  # a link is left alone if its price is this many powers of e below the top's,
 COOL, COOLING = 0.99, 0.03  # or if it is under this part of the bound, which each round lowers
 CHANCES = 0.5, 5.0  # of a visit: where only peaks are left, and where everything is too full
+TOO_FULL = 1.002  # of the bound: the usual fill from which the second holds
 PLANTING_OFFERS = 2, 12  # of a few routes each; the second is for a small job
 # Of a search through many relays, after a fruitless visit: where pairs need them; in a small job.
 DETOUR_CHANCE, SMALL_DETOUR_CHANCE = 0.25, 0.02
