@@ -42,6 +42,7 @@ class Descent:
         if search.is_warm:  # each route that a running group changes is a connection to open
             self.finish_s /= tuning.WORTH_A_CHANGE
         self._sharpen()
+        search.admit_guests()
         for turn in range(tuning.ROUNDS if search.shape.is_free else 1):
             before = self.finish_s / self._proof.bound_s
             search.options.progress("trees and routes", turn / tuning.ROUNDS)
@@ -70,12 +71,16 @@ class Descent:
     def _sharpen(self) -> None:
         search, proof, sharpness = self._search, self._proof, tuning.FIRST_SHARPNESS
         parts = iter(tuning.SHARPENING_PARTS)
-        until = next(parts)
+        until, has_guests = next(parts), not search.shape.is_free
         while sharpness < tuning.MIXING_SHARPNESS and not self._is_done():
             before_s = search.usual_s
             self._step(sharpness)
             gain = abs(1 - search.usual_s / before_s) * (search.usual_s > self._aim_s)
             if gain < tuning.SETTLED / sharpness or self._progress() > until:
+                if search.usual_s > tuning.TOO_FULL * self._aim_s and not has_guests:
+                    has_guests = True
+                    search.admit_guests()
+                    continue
                 if search.usual_s > tuning.DOUBTED * self._aim_s:
                     proof.try_prices(search.mean_price, search.usual_s / tuning.DOUBTED)
                     self._allow(0)
@@ -127,7 +132,7 @@ class Descent:
     def _allow(self, turn: int) -> None:
         aim_s = self._aim_s
         excess_s = tuning.EXCESS_PART * (self._search.usual_s - aim_s)
-        excess_s = excess_s if turn else min(excess_s, tuning.FIRST_FLIGHT_PART * aim_s)
+        excess_s = excess_s if turn > 1 else min(excess_s, tuning.FIRST_FLIGHT_PART * aim_s)
         shape = self._search.shape
         hops = (shape.most_hops + turn) * shape.is_free
         self._search.allow(hops, max(tuning.FLIGHT_PART * aim_s, excess_s))

@@ -48,7 +48,7 @@ LEAST_PIECE_BYTES, FINEST_PIECE_BYTES = 64, 16  # of a stream; the second is for
 SLOW = 1.05  # of the bound; a host whose ports would need longer for direct trees gets a deputy
 FLIGHT_PART = 0.001  # of the bound, by which a tree's latency may pass the planted trees' longest
 EXCESS_PART = 0.25  # or this part of what the fullest link is over the bound,
-FIRST_FLIGHT_PART = 0.005  # but in the first round no more than this part of the bound
+FIRST_FLIGHT_PART = 0.005  # but in the first two rounds no more than this part of the bound
 FILLING_LOSS = 0.003  # a call gets more repeats if its deepest tree loses more than this
 EXPORT_LOSS = 0.01  # and fewer, at up to this loss, if its flat export would be too large
 
