@@ -103,3 +103,11 @@ def test_a_dispatch_that_would_gain_by_gateways_on_its_share_gets_a_valid_schedu
     job = replace(job, collective="all-to-all", matrix=None, varying=True)
     job = replace(job, experts=experts, size=experts.size(sum(job.ranks)))
     assert plan_mix(mix_of(job), Options(chunks=2))[1].ratio >= 1
+
+
+def test_a_call_that_is_long_in_flight_goes_first_on_a_link_that_it_shares():
+    links = Link("a", "s", 8), Link("near", "s", 800), Link("far", "s", 800, 2000)
+    topology = Topology(tuple(map(Host, ("a", "near", "far"))), links, (Switch("s"),))
+    short, long = call(topology, "all-to-all", (0, 2), 10**6), call(topology, "all-to-all", (0, 1))
+    # The port needs 9.4 ms for both. If both sent to the end, the flight would add 2 ms.
+    assert refined(short, long)[1].finish_s < 1.03 * (10**6 + (8 << 20)) / 1e9

@@ -71,7 +71,9 @@ class Descent:
     def _sharpen(self) -> None:
         search, proof, sharpness = self._search, self._proof, tuning.FIRST_SHARPNESS
         parts = iter(tuning.SHARPENING_PARTS)
-        until, has_guests = next(parts), not search.shape.is_free
+        until, has_guests = next(parts), search.is_small or not search.shape.is_free
+        if has_guests:
+            search.admit_guests()
         while sharpness < tuning.MIXING_SHARPNESS and not self._is_done():
             before_s = search.usual_s
             self._step(sharpness)

@@ -42,7 +42,7 @@ class Proof:
         if any(each.experts for each in workloads):  # other rules could send fewer bytes across
             both = (it.price(self._shared) for it in (cut, cut._replace(side=~cut.side)))
             found = ((self._proved_s(it, Options()), it) for it in both if it.any())
-            self.bound_s, self.price = max(found, key=lambda pair: pair[0])
+            self.bound_s, self.price = max(found, key=lambda pair: pair[0], default=(0, self.price))
         busy_s = self.load / np.where(self._shared.rate > 0, self._shared.rate, np.inf)
         self.aim_s = max(self.aim_s, float(busy_s.max()))
 

@@ -34,6 +34,7 @@ class Sends:
         self._root, self._target = strands.streams.root[stream], strands.streams.target[stream]
         self._list(strands, strand)
         self.later = int(self._sends["depth"].max())  # hops after the first, in its deepest tree
+        self.flight_s = int(self._sends["flown_ps"].max()) / PS_PER_S  # the longest, from a root
         self.repeats = repeats if self.later else 1
         self._piece = -(-self.size // self.repeats)
         route_bytes = np.bincount(self._sends["route"], self._piece[self._sends["chunk"]])

@@ -49,6 +49,7 @@ SLOW = 1.05  # of the bound; a host whose ports would need longer for direct tre
 FLIGHT_PART = 0.001  # of the bound, by which a tree's latency may pass the planted trees' longest
 EXCESS_PART = 0.25  # or this part of what the fullest link is over the bound,
 FIRST_FLIGHT_PART = 0.005  # but in the first two rounds no more than this part of the bound
+TIMING_ERROR = 1e-4  # of the time, to which the calls' paces are fitted to their flights
 FILLING_LOSS = 0.003  # a call gets more repeats if its deepest tree loses more than this
 EXPORT_LOSS = 0.01  # and fewer, at up to this loss, if its flat export would be too large
 

@@ -19,6 +19,7 @@ from timeweave.plan.forest.cuts import divisions, tightest_cut
 from timeweave.plan.forest.planner import Flow, free_flow, shallow_flow, thread_pool
 from timeweave.plan.forest.proofs import Proof
 from timeweave.plan.forest.rules import with_rules
+from timeweave.plan.forest.sends import Sends
 from timeweave.plan.forest.strands import Call
 from timeweave.plan.options import Options
 from timeweave.plan.periodic import may_repeat
@@ -83,9 +84,28 @@ def _with_gateways(workloads: Sequence[Workload], copies: Sequence[int]) -> list
 
 
 def _timed(flow: Flow, threads: Executor) -> list[Schedule]:
-    """They end together."""
-    time_s = flow.time_s()
-    return list(threads.map(lambda sends: _finished(sends.schedule(time_s)), flow.sends))
+    def finished(sends: Sends, time_s: float) -> Schedule:
+        return _finished(sends.schedule(time_s))
+
+    return list(threads.map(finished, flow.sends, _sending_times_s(flow).tolist()))
+
+
+def _sending_times_s(flow: Flow) -> np.ndarray:
+    """For each call. All end together, so one whose bytes are long in flight sends them faster."""
+    flights_s = np.array([sends.flight_s for sends in flow.sends])
+    leads_s, rate = flights_s.max() - flights_s, flow.sends[0].workload.rate
+    links = np.concatenate([sends.load.at for sends in flow.sends])
+    counts = [len(sends.load.at) for sends in flow.sends]
+    busy_s = np.concatenate([it.load.values * it.call.copies for it in flow.sends]) / rate[links]
+    fits_s = flow.time_s()  # for the call with the longest flight
+    too_short_s = max(fits_s - leads_s.max(), 0.0)
+    while fits_s - too_short_s > tuning.TIMING_ERROR * fits_s:
+        time_s = (fits_s + too_short_s) / 2
+        if np.bincount(links, busy_s / np.repeat(time_s + leads_s, counts)).max() <= 1:
+            fits_s = time_s
+        else:
+            too_short_s = time_s
+    return fits_s + leads_s
 
 
 def _overfull(calls: Sequence[Call], schedules: Sequence[Schedule]) -> list[bool]:
