@@ -72,7 +72,7 @@ class Rig:
         lane = pack_lane(LOOPBACK, LOOPBACK, self._sink.getsockname()[1], host % 256)
         head = own.group, host, self._serial, Reply(lane, lane, 0.0003), False, False, own.step
         rest = None, False, False, None, None, "", False
-        return Status(*head, own.table_seen, own.table_ready, 30.0, 0.0, call, *rest)
+        return Status(*head, own.table_seen, own.table_ready, 30.0, 30.0, 0.0, call, *rest)
 
     def _phase(self, messages: Iterable[Struct]) -> float:
         for i, message in enumerate(messages):

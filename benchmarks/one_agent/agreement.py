@@ -139,7 +139,7 @@ class Members(_Hosts):
             others.step,
         )
         rest = None, False, False, None, None, "", False
-        return Status(*head, ANY_REVISION, ANY_REVISION, 30.0, 0.0, call, *rest)
+        return Status(*head, ANY_REVISION, ANY_REVISION, 30.0, 30.0, 0.0, call, *rest)
 
     def _reply(self, host: int) -> Reply:
         return Reply(self._others.lanes[host], self._others.lanes[host], ROUND_TRIP_S)
