@@ -5,6 +5,7 @@ import errno
 import socket
 from functools import partial
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -30,11 +31,29 @@ def test_a_stray_reset_is_no_death(causes, deaths, tmp_path):
         dialled, dead = [], []
         pump = SimpleNamespace(open=dialled.append)
         made = transport.Transport(pump, listener, "h0", 1, b"k" * 32, tmp_path / "ports")
-        made.on_refused = dead.append
+        made.on_refused = lambda lane, _: dead.append(lane)
         for cause in causes:
             made.broken(1, LANE, cause)
         assert dead == [LANE] * deaths
         await until(lambda: len(dialled) == len(causes) - deaths)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        asyncio.run(run())
+
+
+def test_refusals_tell_how_long_the_way_is_now(tmp_path):
+    async def run():
+        told, clock = [], SimpleNamespace(now_s=0.0, call_later=lambda *_: None)
+        pump = SimpleNamespace(open=None)
+        made = transport.Transport(pump, listener, "h0", 1, b"k" * 32, tmp_path / "ports")
+        made._loop, clock.time = clock, lambda: clock.now_s
+        made.on_refused = lambda *it: told.append(it)
+        made.hashed = Mock()  # which takes the lane
+        for trip_s in 0.5, 1.5, 0.25, 0.75:
+            made.dial(LANE)
+            clock.now_s += trip_s
+            made.broken(1, LANE, REFUSED)
+        assert told == [(LANE, 0.5)]
 
     with socket.create_server(("127.0.0.1", 0)) as listener:
         asyncio.run(run())
@@ -67,7 +86,7 @@ class Relay:
             site=SimpleNamespace(fabric=fabric),
             groups={},
             services=SimpleNamespace(peers=SimpleNamespace(knocks=self)),
-            host_refused=self.dead.append,
+            host_refused=lambda host, _: self.dead.append(host),
             fabric_loaded=lambda *_, newest: None,
         )
 
@@ -100,7 +119,7 @@ def test_a_relay_asks_where_an_agent_is_now(port_now, own_port, controllers, dea
     async def run():
         relay = Relay(own_port)
         relay.port, relay.up = port_now, controllers
-        relay.errands.refused(relay.lane)
+        relay.errands.refused(relay.lane, 0.0)
         await until(lambda: not relay.errands._tasks)
         assert relay.dead == ["h1"] * dead
 

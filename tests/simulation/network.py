@@ -190,7 +190,7 @@ class Connection:
         self.network, self.route = source.network, route or source.network.route(lane)
         self.back = back or tuple(link ^ 1 for link in reversed(self.route))
         self.target = self.network.hosts[self.network.fabric.table.head[self.route[-1]]]
-        self.open = True
+        self.open, self.dialled_s = True, self.network.now
         self.near = End(self, source, lane, Pipe(self, self.route, self._on_data, True))
         self._far: End | None = None
         self._far_name = lane + (source.incarnation + 1).to_bytes(8)
@@ -347,7 +347,8 @@ class Host:
         if end:
             end.connection.close(errno.ECONNRESET)
         if end and lane and cause == errno.ECONNREFUSED:
-            self.node.host_refused(end.connection.target.name)
+            trip_s = self.network.now - end.connection.dialled_s
+            self.node.host_refused(end.connection.target.name, trip_s)
         elif lane and cause == errno.ECONNRESET:
             self.after(REDIAL_S, partial(self.pump.open, lane))
 

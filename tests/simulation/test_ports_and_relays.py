@@ -9,7 +9,7 @@ from tests.open_bugs import still_open
 from tests.simulation.job import Controller, Job, Version, require
 from tests.simulation.network import Connection, Network
 from tests.simulation.network import Host as Machine
-from tests.simulation.test_promises import GBPS, finish, line, start
+from tests.simulation.test_promises import GBPS, finish, line, star, start
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan
@@ -83,10 +83,27 @@ def test_resets_at_a_hosts_only_port_cost_only_time(victim, for_s, monkeypatch):
 
     monkeypatch.setattr(Connection, "_on_syn", on_syn)
     hosts = tuple(Host(f"h{n}") for n in range(3))
-    star = Topology(hosts, tuple(Link(it.name, "s", GBPS) for it in hosts), (Switch("s"),))
-    network = (job := start(star, "all-to-all", 20_000, steps=30)).network
+    wiring = Topology(hosts, tuple(Link(it.name, "s", GBPS) for it in hosts), (Switch("s"),))
+    network = (job := start(wiring, "all-to-all", 20_000, steps=30)).network
     assert not any(finish(job))
     assert network.now > for_s
+
+
+@pytest.mark.parametrize("at_s", [0.7, 1.5, 2.9])
+@pytest.mark.parametrize("victim", [0, 3])
+def test_so_do_resets_in_mid_step_while_scouts_wait_in_queues(victim, at_s, monkeypatch):
+    accept = Connection._on_syn
+
+    def on_packet(connection):
+        if connection.target is network.hosts[victim] and at_s <= network.now < at_s + 0.3:
+            connection.close(errno.ECONNRESET if connection._far else errno.ECONNREFUSED)
+        else:
+            accept(connection)
+
+    monkeypatch.setattr(Connection, "_on_syn", on_packet)
+    network = (job := start(star(6), "all-to-all", 60_000, steps=4)).network
+    network.queue_bytes = 1 << 20
+    assert not any(finish(job))
 
 
 def test_a_death_is_still_noticed_at_once_though_the_other_port_is_cut():

@@ -158,29 +158,29 @@ class Errands:
 
         await self._refresh_if(is_stale)
 
-    def refused(self, lane: Lane) -> None:
+    def refused(self, lane: Lane, trip_s: float) -> None:
         """Nothing listens at a lane's end. A relay may not know that its agent has moved."""
         assert self._cluster
         if not (host := self.directory.host_of(lane)):
             return
         relays = self.node.services.peers.knocks.relays_to(host)
         if self._cluster.address_base or not relays or self._is_fellow(host):
-            self.node.host_refused(host)
+            self.node.host_refused(host, trip_s)
         else:
-            self._keep_running(f"refused {host}", partial(self._confirm_refusal, lane))
+            self._keep_running(f"refused {host}", partial(self._confirm_refusal, lane, trip_s))
 
     def _is_fellow(self, host: str) -> bool:
         """Whether it is in a group here, for which its address was made sure of."""
         return any(host in group.context.roster.hosts for group in self.node.groups.values())
 
-    async def _confirm_refusal(self, lane: Lane) -> None:
+    async def _confirm_refusal(self, lane: Lane, trip_s: float) -> None:
         try:
             await asyncio.wait_for(self._refresh_if(lambda: True), CONFIRM_S)
         except (TimeweaveError, TimeoutError):
             if unpack_lane(lane).port != self._registration.port:
                 return  # agents here take any free port, so only its silence can tell
         if host := self.directory.host_of(lane):
-            self.node.host_refused(host)
+            self.node.host_refused(host, trip_s)
 
     def reach(self, membership: Membership, done: Callable[[], object]) -> None:
         async def prepare() -> None:

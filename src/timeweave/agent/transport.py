@@ -7,6 +7,7 @@ import errno
 import socket
 from collections.abc import Callable
 from pathlib import Path
+from statistics import median_low
 
 from timeweave.agent import sockets, surveyor
 from timeweave.agent.ecmp.dialer import Dialer
@@ -19,7 +20,7 @@ REFUSALS = 4  # in a row that prove a death: a stray reset on the way looks like
 
 
 class Transport:
-    on_refused: Callable[[Lane], None]  # nothing listens at its far end
+    on_refused: Callable[[Lane, float], None]  # nothing listens; and how long it took to hear so
     on_survey: Callable[[socket.socket], None]
 
     def __init__(
@@ -36,7 +37,8 @@ class Transport:
         sockets.tune(listener)  # accepted connections inherit its options
         share_port(listener)  # probes of the way back leave from its port
         self.hashed = Dialer(pump, self._attach, host, key, port_book)
-        self._refusals: dict[Lane, int] = {}  # of lanes that are being dialled again
+        self._dialled_s: dict[Lane, float] = {}
+        self._refusals: dict[Lane, list[float]] = {}  # their round trips, while it is dialled again
         self._early: list[tuple[bytes, int]] | None = []  # connections that came before the start
         sockets.accept_forever(listener, self._await_greeting)  # a survey may come first
 
@@ -48,6 +50,7 @@ class Transport:
         self._loop.add_reader(self._pump.doorbell, self._pump.dispatch, self)
 
     def dial(self, lane: Lane) -> None:
+        self._dialled_s[lane] = self._loop.time()
         if self.hashed.takes(lane):
             self.hashed.dial(lane)
             return
@@ -63,12 +66,13 @@ class Transport:
         if not lane:
             return
         self.hashed.broken(lane, handle, cause)
-        refusals = self._refusals.pop(lane, 0) + 1
+        now_s = self._loop.time()
+        trips_s = [*self._refusals.pop(lane, ()), now_s - self._dialled_s.pop(lane, now_s)]
         if cause == errno.ECONNREFUSED:
-            if refusals == REFUSALS:
-                self.on_refused(lane)
+            if len(trips_s) == REFUSALS:
+                self.on_refused(lane, median_low(trips_s))  # a lost SYN lengthens only one
                 return
-            self._refusals[lane] = refusals
+            self._refusals[lane] = trips_s
         if cause in (errno.ECONNREFUSED, errno.ECONNRESET, errno.EPIPE):
             self._loop.call_later(REDIAL_S, self._pump.open, lane)  # refusals tell of a death
 

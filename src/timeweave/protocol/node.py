@@ -194,9 +194,9 @@ class Node:
 
     # Other agents
 
-    def host_refused(self, host: str) -> None:
-        """Connections to one of a host's addresses are refused."""
-        self._refusals.note(host)
+    def host_refused(self, host: str, trip_s: float = 0.0) -> None:
+        """Connections to one of a host's addresses are refused, so long after they are dialled."""
+        self._refusals.note(host, trip_s)
 
     def _host_stopped(self, host: str, refused_s: float) -> None:
         self.services.peers.knocks.refused(host, refused_s)

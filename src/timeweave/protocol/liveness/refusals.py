@@ -29,7 +29,8 @@ class Refusals:
         self._refused_s: dict[str, float] = {}  # of the hosts that are being asked
         self._answered_s: dict[str, float] = {}
 
-    def note(self, host: str) -> None:
+    def note(self, host: str, trip_s: float) -> None:
+        """`trip_s` is the refusal's own round trip. Scouts will wait in the same queues."""
         site, now = self._site, self._clock.now()
         if host in self._refused_s:
             return
@@ -47,7 +48,7 @@ class Refusals:
             self._clock.after(turn * WAIT_S, send_scouts)
         for path in paths:
             self._dial(scouts, path)
-        trip_s = max(fabric.describe(path).round_trip_s for path in paths)
+        trip_s = max(trip_s, *(fabric.describe(path).round_trip_s for path in paths))
         conclude = partial(self._conclude, host, scouts, fabric.topology.index[host])
         self._clock.after(TRIES * WAIT_S + 2 * trip_s, conclude)
 
