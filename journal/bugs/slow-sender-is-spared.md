@@ -24,3 +24,5 @@ The two tests that the first try broke had [causes](second-step-fails-late.md) o
 **Left.** A sender under `max_gbps`, or a call with tokens in several instalments, tells of no debt.
 
 **Tests.** `test_the_end_of_the_healthy_traffic_is_no_second_fault` and `test_a_step_behind_a_slow_sender_ends_by_its_limit`.
+
+Since calls have one deadline, both are `test_a_step_behind_a_slow_sender_has_all_of_its_timeout_and_no_more`.

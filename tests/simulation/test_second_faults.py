@@ -1,7 +1,7 @@
 """Whatever follows a fault, the error comes within 30 s of it."""
 
 from dataclasses import replace
-from functools import cache, partial
+from functools import partial
 from math import inf
 
 import pytest
@@ -10,7 +10,7 @@ from tests.simulation import test_deadlines
 from tests.simulation.crawling import slow_port
 from tests.simulation.default_timeout import also_at_the_default, require_the_rule
 from tests.simulation.healing import LongCall, crawl
-from tests.simulation.job import Version, ample_s, require
+from tests.simulation.job import Version, require
 from tests.simulation.test_deadlines import cut_off, drop_large_packets, freeze_rank, slow_down
 from tests.simulation.test_promises import finish, line, start
 from tests.simulation.timed import freeze_host
@@ -71,13 +71,15 @@ def test_a_root_that_pauses_and_is_then_lost_forgets_no_fault(
     ("planned_s", "queue_kib", "slowed", "factor", "at_s"),
     [(3, 32, 2, 0.1, 20), (4, 128, 1, 0.085, 34), (6, 128, 0, 0.068, 65)],
 )
+@also_at_the_default
 def test_a_port_that_slows_again_fails_a_slowed_step_in_time(
     planned_s, queue_kib, slowed, factor, at_s
 ):
-    job = LongCall(planned_s, queue_kib=queue_kib)
+    job = LongCall(planned_s, queue_kib=queue_kib, is_ample=True)
     job.at(0, slow_down, slowed, factor)
     job.at(at_s, crawl, slowed)
-    require(last_error_s(job) < at_s + 30, "the error came late")
+    assert at_s < last_error_s(job) < job.timeout_s
+    require_the_rule(job)
 
 
 @pytest.mark.parametrize("at_s", [30, 50], ids=["in the first step", "between two steps"])
@@ -105,21 +107,14 @@ def test_nor_is_a_pause(paused):
     assert not job.errors()
 
 
-@cache
-def behind_a_slow_sender() -> tuple[float, list[tuple[float, str]]]:
-    """When it ends, and its errors. Until the other hosts have sent all, the step looks well."""
-    job = LongCall(6, queue_kib=32)
+@also_at_the_default
+def test_a_step_behind_a_slow_sender_has_all_of_its_timeout_and_no_more():
+    """Until the other hosts have sent all, the step looks well. Their end is no second fault."""
+    job = LongCall(6, queue_kib=32, is_ample=True)
     job.at(0, slow_port, 2, (0,), 0.045)
-    errors = job.errors(4000)
-    return job.network.now - job.began_s, errors
-
-
-def test_the_end_of_the_healthy_traffic_is_no_second_fault():
-    assert all(after_s < 30 for after_s, _ in behind_a_slow_sender()[1])
-
-
-def test_a_step_behind_a_slow_sender_ends_by_its_limit():
-    assert behind_a_slow_sender()[0] < ample_s(6) + 30
+    assert all(after_s > job.timeout_s - 6 for after_s, _ in job.errors(4000))
+    assert not job.running
+    require_the_rule(job)
 
 
 def behind_paused_relays(
