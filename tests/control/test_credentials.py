@@ -6,7 +6,7 @@ import pytest
 from click.testing import CliRunner
 
 from benchmarks.clusters import leaf_spine
-from tests.control.granting import command, grant
+from tests.control.granting import Unplanned, command, grant
 from timeweave.agent import ipc
 from timeweave.cli import main
 from timeweave.client.agent_socket import AgentSocket
@@ -94,17 +94,23 @@ def test_a_launch_runs_on_a_credential_that_its_agent_keeps_out_of_other_groups(
         agent.close()
 
 
-def test_a_revocation_voids_a_names_grants_so_far_and_no_others(service, tmp_path):
+@pytest.fixture
+def state(tmp_path):
+    """A controller of its own, since a revocation waits for the hosts that other tests have had."""
+    with (service := Unplanned(tmp_path, leaf_spine(1, 3, 1))).running():
+        yield service.state
+
+
+def test_a_revocation_voids_a_names_grants_so_far_and_no_others(state, tmp_path):
     def works(state):
         return CliRunner().invoke(main, ["status", "--dir", state.path]).exit_code == 0
 
-    state = service.state
     cy, other, di = (grant(state, name[:2], tmp_path / name) for name in ("cy", "cy2", "di"))
     command(state, "revoke", "cy", "--hosts-down")
     again = grant(state, "cy", tmp_path / "again")
     unlisted = state.write_granted(state.new_token("di", tmp_path / "new"), tmp_path / "new")
     assert list(map(works, [cy, other, unlisted, di, again])) == [False] * 3 + [True] * 2
-    assert "cy" in service.status().revoked
+    assert "cy" in Controllers(state).call("GET", "/v1/status")["revoked"]
     ids = [grant_in(each.token("api")) for each in (cy, again)]
     (file := cy.path / "credential").write_text(file.read_text().replace(*ids))
     assert status_of(StateDir(cy.path), "GET", "/v1/status") == 401
