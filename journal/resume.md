@@ -77,6 +77,8 @@ A tester, which is a model, found that the first check compared too little. Noth
 So did the rate of an unnamed SGD that steps only now and then. Refusing all of these would also refuse a wrapper that saves copies, and a rate that is derived from the step's number.
 Their digests are therefore compared with the image. An unnamed module counts only if the step changes it, since a copy that is filled before each use is stale in between.
 
+A reference model that `restore` fills, and that only some steps use, passed the check as well. Unnamed modules' parameters are now compared before and after `restore`.
+
 ## Smaller decisions
 
 - **Unfinished reductions.** FSDP keeps unreduced gradients in private buffers, and DDP a list of used parameters. 0.6.0 saved one kind, refused another, and replayed the third by a pass that added nothing.
@@ -99,3 +101,4 @@ One storm of the prototype, with pairs of kills and pauses, gave other bits. It 
 
 `python -m tests.torch_backend.job.storm` keeps each storm's log. At the commit "Keep the storms to faults that an unshaped testbed has", seeds 1 to 20 made 320 faults on five busy cores.
 All 36,000 digests had the bits of a run with no `Job`, and every process ended with 0. Four storms lost both copies of a shard, and went on from a checkpoint on disk.
+Eight more, after the fixes to signals, bucket views and reforms, gave the same bits too.

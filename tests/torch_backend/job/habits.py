@@ -355,6 +355,14 @@ def restore_fills_a_quantized_table(model, name):
 
 
 @stopped
+def restore_fills_a_reference_that_is_seldom_used(model, name):
+    name(reference := nn.Linear(1, 1).requires_grad_(False))
+    scale(model, lambda: reference.weight.item() if model.is_due else 0)
+    program.restores.append(lambda: reference.weight.fill_(3))
+    return lambda number: setattr(model, "is_due", number % 4 == 3)
+
+
+@stopped
 def trainers_method_as_a_hook(model, name):
     class Learner:
         def weigh(self, layer, rows, out):

@@ -83,6 +83,26 @@ def ddp_with_unused_layers(job):
         report(step, model)
 
 
+def compresses_gradients(job):
+    """The hook carries each step's rounding error over to the next."""
+
+    def rounded(errors, bucket):
+        exact = bucket.buffer() + errors.get(bucket.index(), 0)
+        errors[bucket.index()] = exact - (sent := exact.round())
+        return dist.all_reduce(sent, async_op=True).get_future().then(lambda _: sent)
+
+    torch.manual_seed(dist.get_rank())
+    model = DistributedDataParallel(nn.Linear(8, 8), find_unused_parameters=True)
+    model.register_comm_hook(errors := {}, rounded)
+    optimizer = torch.optim.AdamW(model.parameters(), 0.01)
+    replicated = {"model": model, "optimizer": optimizer}
+    for step in job.steps(STEPS, replicated=replicated, sharded={"errors": errors}):
+        model(torch.randn(6, 8)).square().sum().backward()
+        optimizer.step()
+        optimizer.zero_grad()
+        report(step, model)
+
+
 def accumulates(job, norm=nn.LayerNorm, **options):
     """It keeps its gradients' memory, and names the module inside its DDP."""
     torch.manual_seed(dist.get_rank())

@@ -16,6 +16,7 @@ REPLICATED = (
     "bucket_views",
     "bucket_views_that_are_never_rebuilt",
     "bucket_views_of_a_static_graph",
+    "compresses_gradients",
     "zero",
     "compiled",
 )

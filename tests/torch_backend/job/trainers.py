@@ -658,3 +658,13 @@ class MakesAnOptimizerForEachStep(Trainer):
         for _ in range(2):
             self.model(rows).pow(3).sum().backward()
             self.inner.step()
+
+
+@carried
+class RefillsAnUnnamedCopyThoughALayerIsFrozen(FreezesALayerAndItsStatistics):
+    def prepare(self):
+        self.evaluated = copy.deepcopy(self.model)
+
+    def apply(self, number):
+        super().apply(number)
+        self.evaluated.load_state_dict(self.model.state_dict())

@@ -95,15 +95,16 @@ class Unnamed:
         return sorted(map(_digest, [*weights.values(), *settings]))
 
     def digest_changed(self) -> list[int]:
-        """Of the weights of unnamed modules that have changed since the last call.
+        """Of each unnamed model whose weights have changed since the last call.
 
         One that has not may be a copy that the program fills anew before each use.
         """
-        named = self._named_ids()
-        tables = (vars(it).get("_parameters", {}) for it in alive(self._modules))
-        weights = {id(it): it for table in tables for _, it in table.items() if it is not None}
-        before = self._digests
-        self._digests = {key: _digest(it) for key, it in weights.items() if key not in named}
+        named, before, self._digests = self._named_ids(), self._digests, {}
+        modules = [it for it in alive(self._modules) if "_modules" in vars(it)]
+        inner = {id(child) for it in modules for child in it.children()}
+        for root in (it for it in modules if id(it) not in inner):
+            if weights := [it for it in root.parameters() if id(it) not in named]:
+                self._digests[id(root)] = _digest(list(map(_digest, weights)))
         return sorted(it for key, it in self._digests.items() if before.get(key, it) != it)
 
     def _named_ids(self) -> set[int]:
