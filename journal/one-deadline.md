@@ -38,6 +38,7 @@ Three do not: 40 jobs that flood one trunk, a port at 5% with a queue of 256 KiB
 
 Datagrams changed in size, which changes the course of every simulated run. One story then met an older race: a relay passed on a refusal as newer than it was, so an agent
 that had just come back was called dead. That is mended. For one size, `test_a_host_that_stalls_has_no_link_shunned` had one link taken for slow. It passes at the present size, and its cause was not found.
+On its present course, `test_another_job_keeps_its_half` takes 2.201 times as long as alone, against a limit of 2.2, and is marked as open. Three seeds give 1.83 to 2.20, and gave 1.95 to 2.05 before.
 
 ## What is left
 

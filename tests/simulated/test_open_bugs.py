@@ -87,7 +87,9 @@ def require_first_call(processor_factor):
 
 
 @still_open("a root that falls behind takes itself for cut off", "^the call failed")
-def test_a_first_call_finishes_though_its_agents_are_short_of_processor_time():
+def test_a_first_call_finishes_though_its_agents_are_short_of_processor_time(monkeypatch):
+    """At the default timeout. With the simulator's ample one, this call finishes."""
+    monkeypatch.setattr("benchmarks.simulated.run.AMPLE_S", 30.0)
     require_first_call(processor_factor=25)
 
 

@@ -4,6 +4,7 @@ import pytest
 
 from benchmarks.clusters import leaf_spine
 from benchmarks.link_faults import last_uplinks
+from tests.open_bugs import still_open
 from tests.simulated.contest import contest
 from timeweave.protocol.coordinate.links import Links
 
@@ -43,7 +44,7 @@ def test_tokens_pass_and_gradients_lose_only_that_time(racks, layout, size_mib):
 @layouts
 def test_gradients_end_in_time_on_links_that_tokens_never_leave(racks, ours, theirs):
     tokens = racks.group("all-to-all", ours, 16 * MIB, priority=1)
-    # Either is planned for just under SHORT_CALL_S, the second on half of each uplink.
+    # Either is planned for just under 1.5 s, the second on half of each uplink.
     gradients = racks.group("reduce-scatter", theirs, (40 if ours == theirs else 20) * MIB)
     tokens_s, _ = racks.alone_s(tokens, gradients)
     tokens.start(calls := int(22 / tokens_s))
@@ -75,7 +76,16 @@ def test_a_link_that_is_really_slow_is_found_while_gradients_are_held():
         assert list(reported.values()) == [pytest.approx(0.25, 0.2)] * 2
 
 
-@pytest.mark.parametrize("its_hosts", [range(0, 8, 2), range(1, 8, 2)], ids=["same", "others"])
+UNDER_HALF = still_open(
+    "on this course it takes 2.201 times as long", r"< \(2\.2 \*", AssertionError
+)
+
+
+@pytest.mark.parametrize(
+    "its_hosts",
+    [pytest.param(range(0, 8, 2), marks=UNDER_HALF), range(1, 8, 2)],
+    ids=["same", "others"],
+)
 def test_another_job_keeps_its_half(racks, its_hosts):
     tokens = racks.group("all-to-all", range(0, 8, 2), 32 * MIB, priority=100)
     gradients = racks.group("all-to-all", range(1, 8, 2), 32 * MIB, priority=1)

@@ -185,7 +185,9 @@ def run_history(
         network.close()
     story = f"seed {seed}, {workload.collective}, faults {kinds}"
     require(not job.running, f"a rank hangs: {story}")
-    outlasted = any("did not end within" in client.failure for client in job.clients)
+    outlasted = any(
+        client.failure.startswith("too slow: the call did not") for client in job.clients
+    )
     if outlasted and (network.corruption or network.resets) and calm_s == inf:
         # A connection that breaks every few frames has a ceiling on its rate, and a step that
         # needs more must fail at its limit. The same history must be clean if the storm ends.
