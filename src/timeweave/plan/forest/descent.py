@@ -185,5 +185,9 @@ class Descent:
         """With a deadline that leaves time for what follows the search. The proof keeps it too."""
         closing_s = tuning.CLOSING_S_PER_NODE * self._search.strands.nodes
         closing_s += tuning.CLOSING_S_PER_CALL_LINK * self._links
+        if self._search.shape.is_free:
+            closing_s = max(closing_s, tuning.CLOSING_PLANTINGS * self._search.planting_s)
         self._proof.reserve_s = closing_s
-        return self._search.options.leaving(closing_s)
+        return self._search.options.leaving(
+            closing_s + self._proof.checking_s * self._search.shape.is_free
+        )

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import time
 from collections.abc import Iterable, Sequence
 from concurrent.futures import Executor
 from itertools import chain, takewhile
@@ -33,6 +34,7 @@ class Proof:
         self._workloads, self._options, self._threads = workloads, options, threads
         self._copies, self._shared = copies or [1] * len(workloads), workloads[0]
         self.load = np.zeros(len(self._shared.rate)) if load is None else load
+        self.checking_s = 0.0  # about what the verifier will take for the certificate
         self.reserve_s = 0.0  # by which it stops before the deadline
         self.parts = divisions(self._shared)
         cut = tightest_cut(workloads, self.parts, copies, load)
@@ -41,7 +43,7 @@ class Proof:
         self.aim_s = self.bound_s  # no schedule for these very bytes can beat it
         if any(each.experts for each in workloads):  # other rules could send fewer bytes across
             both = (it.price(self._shared) for it in (cut, cut._replace(side=~cut.side)))
-            found = ((self._proved_s(it, Options()), it) for it in both if it.any())
+            found = ((self._proved_s(it, Options())[0], it) for it in both if it.any())
             self.bound_s, self.price = max(found, key=lambda pair: pair[0], default=(0, self.price))
         busy_s = self.load / np.where(self._shared.rate > 0, self._shared.rate, np.inf)
         self.aim_s = max(self.aim_s, float(busy_s.max()))
@@ -82,21 +84,26 @@ class Proof:
                 return
             if price.tobytes() not in self._tried and price.any():
                 self._tried.add(price.tobytes())
-                if (time_s := self._proved_s(price, options)) > self.bound_s:
+                time_s, checking_s = self._proved_s(price, options)
+                if time_s > self.bound_s and not options.leaving(checking_s).expired():
+                    self.checking_s = checking_s
                     self.price, self.bound_s, self.aim_s = price, time_s, max(self.aim_s, time_s)
 
-    def _proved_s(self, price: np.ndarray, options: Options) -> float:
-        """Zero if the time is up before it is known."""
+    def _proved_s(self, price: np.ndarray, options: Options) -> tuple[float, float]:
+        """The bound, or zero if the time is up first; and how long one thread takes to find it."""
+        taken_s: list[float] = []
 
         def shares_s(first: int) -> list[float]:
-            found = each_share_s(self._workloads[first::batches], price)
-            return list(takewhile(lambda _: not options.expired(), found))
+            began_s, found = time.monotonic(), each_share_s(self._workloads[first::batches], price)
+            shares = list(takewhile(lambda _: not options.expired(), found))
+            taken_s.append(time.monotonic() - began_s)
+            return shares
 
         batches = min(tuning.LANES, -(-len(self._workloads) // tuning.LEAST_PROVED_AT_ONCE))
         each = self._threads.map if self._threads else map
         found = list(chain.from_iterable(each(shares_s, range(batches))))
         if len(found) < len(self._workloads):
-            return 0.0
+            return 0.0, 0.0
         copies = np.concatenate([self._copies[first::batches] for first in range(batches)])
         loaded_s = (price * self.load).sum() / (price * self._shared.rate).sum()
-        return float((np.array(found) * copies).sum() + loaded_s)
+        return float((np.array(found) * copies).sum() + loaded_s), sum(taken_s)

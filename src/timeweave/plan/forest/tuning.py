@@ -83,4 +83,5 @@ DOUBTED = 1.015  # if soft prices settle this far above the bound, the bound may
 LEAST_PROVED_AT_ONCE = 16  # calls, by one thread
 
 # About what follows the search, to emit, verify and write. It matters only to a deadline.
-CLOSING_S_PER_NODE, CLOSING_S_PER_CALL_LINK = 5e-7, 6e-8
+CLOSING_S_PER_NODE, CLOSING_S_PER_CALL_LINK = 1.2e-6, 6e-8
+CLOSING_PLANTINGS = 2.0  # or so many times what planting took, which follows a busy machine
