@@ -77,6 +77,7 @@ Rank 0 of every launch now keeps one request open at the controllers.
 |---|---|---|---|---|
 | 1 | Before [the ranks' memory decided who goes on](one-history.md) | 300; 73 | 13.7 | All four jobs ended with an undisturbed run's bits |
 | 2 | After | 303; 69 | 11.9 | No wrong bit. One job stood still in its last episode |
+| 2 | With that design's last fixes | 303; 69 | 12.3 | No wrong bit. The same job was refused in the same episode, and ended right after a new launch |
 
 In that episode two of the three controllers were killed, and then two of the four hosts. The controllers refused the reform, since those two may have gone on alone before a rollback of the disks.
 That is the stated cost of that design, but its manual spoke only of a start of *all* controllers. A directed run showed it at the first try. Ways round it were thought through, and none was built:
@@ -88,5 +89,6 @@ That is the stated cost of that design, but its manual spoke only of a start of 
 | Trust the controller that kept running | It may have been cut off while the other two formed a generation, so a rollback of their disks would let the launch go on twice |
 | Give the test's job more hosts | The test would no longer reach the case |
 
-So the check was changed, with the same faults, seeds and limits. It now allows a refusal only in an episode that killed most controllers and two members, and only if the ranks name that cause.
-The driver then launches the job again, as the manual says, and its bits are still checked. In the runs above, every stop of over 25 s came with the loss of most controllers.
+The check was first changed to allow a refusal in just such an episode. A reviewer, a model, did not accept that: the old check was right, since the job drops a state that living ranks hold, and 0.6 went on.
+So a refusal counts as a violation again, and is a known issue. The driver still draws that pair of faults. It launches a refused job again, so that the remaining faults are checked.
+In the runs above, every stop of over 25 s came with the loss of most controllers.

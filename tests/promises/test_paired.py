@@ -50,13 +50,9 @@ def test_any_other_loss_is_a_violation(words):
     assert words in violations(*WRONG[words])[0]
 
 
-def test_a_reform_may_be_refused_only_if_half_of_the_hosts_died_as_most_controllers_restarted():
-    outage = {"what": "outage", "kind": "kill a majority"}
-    again = {"what": "refused"}, LOADED, *shown("computes", 0, 0)
-    assert not violations(outage, killed("h1"), *again)
-    paused, leader = killed("h1") | {"kind": "pause"}, outage | {"kind": "kill the leader"}
-    for events in [outage], [outage, killed("h4")], [outage, paused], [leader, killed("h1")]:
-        assert "refused a reform" in violations(*events, *again)[0]
+def test_a_job_that_had_to_be_launched_again_is_one_violation():
+    (found,) = violations({"what": "refused"}, LOADED, *shown("computes", 0, 0))
+    assert "launched again" in found
 
 
 def test_every_rank_must_finish_once_and_at_one_step():

@@ -4,9 +4,13 @@ import pytest
 
 from tests.client.simulation.programs import staged
 from tests.client.simulation.sharded import sharded, strike
+from tests.client.simulation.test_lost_records import restore
 from tests.client.simulation.test_run import Launch
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from timeweave import CollectiveError, JobEnded, State
 from timeweave.client.lookout import TELL_EVERY
+from timeweave.control.groups.history import Doubt
 
 
 def lose_the_controllers(cluster, for_s: float) -> None:
@@ -132,3 +136,20 @@ def test_a_new_launch_under_the_name_of_one_with_spares_may_shrink():
         assert stage.kernel.run(60, lambda: launch.applied)
         stage.kill(1, launch.scripts.pop(1))
         assert launch.one_state()["sums"][-1] == 2
+
+
+REFUSED = still_open("they may have gone on alone before a rollback", "^the reform was refused")
+
+
+@pytest.mark.parametrize("dead", [["h0"], pytest.param(["h0", "h2"], marks=REFUSED)], ids=len)
+def test_a_job_outlives_hosts_that_die_while_the_controllers_restart(dead):
+    """Each shard has a living holder, and a spare waits for each place."""
+    with sharded(spares=2) as job:
+        restore(job.cluster, dict(job.cluster.entries))
+        for host in dead:
+            strike(job, "kill", host, 5)
+        job.run(2)
+        job.run(90, lambda before=job.applied: job.applied > before)
+        waits = [each.waiting for each in job.cluster.term.rendezvous._meetings.values()]
+        require(not any(isinstance(each, Doubt) for each in waits), "the reform was refused")
+        job.make_steps(3, within_s=10)

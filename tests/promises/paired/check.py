@@ -3,8 +3,8 @@
 A shard is lost only if both of its holders are killed in one episode, with no step committed in
 between. Only then may the job load its checkpoint. Otherwise it may go back by one step.
 
-The controllers may refuse a reform only as docs/replication.md says: most of them have restarted,
-and half of the job's hosts have died meanwhile. The job is then launched again from its checkpoint.
+A job that must be launched again, because the controllers refuse its reform, is a violation too.
+The driver goes on from its checkpoint, so that the rest of the faults are still checked.
 """
 
 from __future__ import annotations
@@ -20,24 +20,12 @@ class Holders:
 
     def __init__(self) -> None:
         self.have_lost_a_shard = False
-        self._dead: dict[str, str] = {}  # members whose agents were killed in this episode, and how
-        self._have_restarted = False  # most controllers, likewise
         self._hosts: dict[int, Event] = {}  # each rank's last step in its latest generation
         self._alone: dict[str, int] = {}  # hosts with only copies, and since which generation
 
-    @property
-    def may_be_refused(self) -> bool:
-        return self._have_restarted and len(self._dead) == 2 and "kill" in self._dead.values()
-
     def note(self, event: Event) -> None:
-        is_members = any(event.get("host") == each["host"] for each in self._hosts.values())
-        if event["what"] == "fault" and event["kind"] in ("kill", "kill-agent") and is_members:
-            self._dead[event["host"]] = event["kind"]
         if event["what"] == "episode":
             self.have_lost_a_shard, self._alone = False, {}
-            self._dead, self._have_restarted = {}, False
-        elif event["what"] == "outage":
-            self._have_restarted |= event["kind"] == "kill a majority"
         elif event["what"] == "refused":
             self.have_lost_a_shard, self._hosts = True, {}
         elif event["what"] == "computes":
@@ -67,8 +55,7 @@ def violations(events: list[Event]) -> Iterator[str]:
             yield f"a living job has stopped: {event}"
         elif what == "refused":
             generation = 0
-            if not holders.may_be_refused:
-                yield f"the controllers refused a reform that they should allow: {event}"
+            yield f"its reform was refused, so it had to be launched again: {event}"
         elif what == "crashed":
             yield f"a node has ended with no fault: {event}"
         elif what == "loaded":
