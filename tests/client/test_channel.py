@@ -230,6 +230,14 @@ def test_half_of_an_operation_does_not_count(agent, state, two_steps):
     assert (reformed.committed_step, reformed.counted) == (0, False)
 
 
+def test_time_that_runs_out_between_two_beats_calls_no_agent_frozen(agent, monkeypatch):
+    monkeypatch.setattr("timeweave.client.deadline.LAST_CHANCE_S", 0.9)
+    pending = agent.group.start.all_to_all(*buffers(np.empty))
+    agent.send(ipc.Beat(left_s=0.9, trouble="host b gave no sign of life"))
+    with pytest.raises(CollectiveError, match=r"host b gave no sign.*no verdict in time"):
+        pending.wait()
+
+
 @ALLOCATORS
 def test_a_frozen_agent_that_wakes_cannot_touch_the_callers_memory(agent, empty, monkeypatch):
     monkeypatch.setattr("timeweave.client.deadline.SILENCE_S", 1)
