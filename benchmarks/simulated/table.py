@@ -30,11 +30,11 @@ import msgspec
 from benchmarks.outcome import require_ok
 from benchmarks.simulated.rows import ROWS, Row
 from benchmarks.simulated.run import Step, simulate
-from timeweave.bench.results import Summary
+from timeweave.bench.results import Summary, summed_ratio
 from timeweave.bench.table import align
 from timeweave.machine import cores
 
-RATIOS = ("p50", "mean", "p99", "worst", "struck", "later", "healed")
+RATIOS = ("p50", "summed", "mean", "p99", "worst", "struck", "later", "healed")
 FORMS = dict.fromkeys(RATIOS, ".3f") | {"drop%": ".3f", "named": "g", "blamed": "d", "blind": ".2f"}
 FORMS |= {"failed": "d", "steps": "d", "wall_s": ".0f"}
 LEAST_OVER_BLIND = 3.0
@@ -70,6 +70,7 @@ def figures(runs: Sequence[Sequence[Step]]) -> dict[str, float]:
         found
         | {name: max(values) for name, values in worst.items() if values}
         | {
+            "summed": summed_ratio(steps) or inf,
             "drop%": 100 * sum(s.drops for s in steps) / max(sum(s.packets for s in steps), 1),
             "blamed": max(map(_most_blamed, runs)),
             "failed": sum(step.status != "ok" for step in steps),

@@ -46,6 +46,14 @@ def test_p99_is_a_step_that_happened():
     assert Summary.of([1.0] * 198 + [4.0, 5.0]).p99 == 1.0
 
 
+def test_the_summed_ratio_weighs_steps_by_their_length_and_counts_failed_time():
+    warm_up = step_result(attempt(Timed(0, 0, 9), step=-1), 0.5)
+    short, long = (step_result(attempt(Timed(0, 0, s)), b) for s, b in ((1, 0.5), (4, 3.5)))
+    assert summarise("x", [warm_up, short, long], [], "").summed_ratio == 5 / 4
+    lost = step_result(attempt(failed(at_s=3.0)), 0.5)
+    assert summarise("x", [short, lost, long], [], "").summed_ratio == 8 / 4
+
+
 def test_warm_ups_are_checked_but_not_timed_and_failures_are_counted():
     attempts = [attempt(Timed(0, 0, 9), step=-1, wrong=2), attempt(failed()), attempt(done())]
     result = summarise("x", [step_result(each, 0.5) for each in attempts], [], "")

@@ -74,6 +74,7 @@ class Result(msgspec.Struct):
     dtype: str = "uint8"
     payload: str = RANDOM
     wire_ratio: Summary | None = None
+    summed_ratio: float | None = None
 
     def mean(self, name: str) -> float:
         """Of one of the steps' figures, over those that were timed."""
@@ -111,6 +112,13 @@ def step_result(attempt: Attempt, bound_s: float | None) -> StepResult:
     )
 
 
+def summed_ratio(steps: Sequence[StepResult]) -> float | None:
+    """All steps' time over all their bounds. A failed attempt adds its time, and no bound."""
+    bound_s = sum(step.bound_s or 0 for step in steps if step.status == "ok")
+    time_s = sum(step.time_s for step in steps if step.bound_s or step.status == "failed")
+    return time_s / bound_s if bound_s else None
+
+
 def summarise(sender: str, steps: list[StepResult], problems: list[str], stopped: str) -> Result:
     measured = [step for step in steps if not step.warm_up]
     done = [step for step in measured if step.status != "failed"]
@@ -134,4 +142,5 @@ def summarise(sender: str, steps: list[StepResult], problems: list[str], stopped
         Summary.of([step.ratio for step in done if step.ratio]),
         steps,
         wire_ratio=Summary.of([step.wire_ratio for step in done if step.wire_ratio]),
+        summed_ratio=summed_ratio(measured),
     )

@@ -15,11 +15,11 @@ from timeweave.model.workload import Workload
 
 HEADINGS = (
     ("sender", "size", "count", "type", "redop", "time", "algbw", "busbw", "#wrong"),
-    ("p50", "p99", "worst", "bound", "ratio", "p99", "steps", "failed", "repeated"),
+    ("p50", "p99", "worst", "bound", "ratio", "p99", "summed", "steps", "failed", "repeated"),
 )
 UNITS = (
     ("", "(B)", "(elements)", "", "", "(us)", "(GB/s)", "(GB/s)", ""),
-    ("(ms)", "(ms)", "(ms)", "(ms)", "(p50)", "(ratio)", "", "", ""),
+    ("(ms)", "(ms)", "(ms)", "(ms)", "(p50)", "(ratio)", "(ratio)", "", "", ""),
 )
 
 
@@ -79,7 +79,7 @@ def spread_table(results: Sequence[Result]) -> str:
             (
                 result.sender,
                 *(_number(value, ".2f", 1e3) for value in (*times_s, result.bound_s)),
-                *(_number(value, ".3f") for value in ratios),
+                *(_number(value, ".3f") for value in (*ratios, result.summed_ratio)),
                 *map(str, (result.completed_steps, result.failed_steps, result.repeated_steps)),
             )
         )
