@@ -25,9 +25,9 @@ import msgspec
 import numpy as np
 
 from timeweave.agent import ipc
-from timeweave.client.agent_socket import AgentSocket
-from timeweave.client.environment import Identity
 from timeweave.client.group import Group
+from timeweave.client.session.agent_socket import AgentSocket
+from timeweave.client.session.environment import Identity
 from timeweave.model.membership import Member, Membership
 from timeweave.remote.rendezvous import Answer, Join
 from timeweave.remote.statedir import StateDir
@@ -83,8 +83,8 @@ def torch_forms(group: Group, size: int, firsts: Iterator[int]) -> dict[str, Cal
     import torch
     import torch.distributed as dist
 
-    from timeweave.client.torch.process_group import TimeweaveProcessGroup
-    from timeweave.client.torch.runner import Runner
+    from timeweave.client.torch.backend.process_group import TimeweaveProcessGroup
+    from timeweave.client.torch.backend.runner import Runner
 
     runner = Runner(group, [0, 1], [0, 1], timedelta(minutes=1))
     ours = TimeweaveProcessGroup(runner, dist.HashStore())

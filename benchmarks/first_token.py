@@ -27,8 +27,8 @@ import numpy as np
 
 import timeweave
 from benchmarks import clusters
-from timeweave.client.agent_socket import AgentSocket
 from timeweave.client.experts.rows import Grouping, contribute
+from timeweave.client.session.agent_socket import AgentSocket
 from timeweave.model.experts import Experts
 from timeweave.model.topology import Host, Topology
 from timeweave.remote.telemetry import Trace

@@ -25,7 +25,7 @@ import numpy as np
 
 import timeweave
 from benchmarks.clusters import leaf_spine
-from timeweave.client.agent_socket import AgentSocket
+from timeweave.client.session.agent_socket import AgentSocket
 from timeweave.model.faults import Fault
 from timeweave.remote.statedir import StateDir
 from timeweave.testbed import api

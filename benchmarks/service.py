@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 
-from timeweave.client.agent_socket import AgentSocket
+from timeweave.client.session.agent_socket import AgentSocket
 from timeweave.errors import Unavailable
 from timeweave.model.membership import Member, Membership
 from timeweave.model.schedule import Schedule

@@ -1,6 +1,6 @@
 # Who keeps the last copy
 
-`client/recovery.py`, `client/shards.py`, `client/runs.py` and `control/groups/custody.py` state the rules. They replace three decisions of 0.5.0, in [state](state.md) and [spares](spares.md):
+`client/elastic/recovery.py`, `client/elastic/shards.py`, `client/elastic/runs.py` and `control/groups/membership/state_holders.py` state the rules. They replace three decisions of 0.5.0, in [state](state.md) and [spares](spares.md):
 that a process which missed a generation holds nothing, that later images are dropped when a job goes back, and that each `run` is a launch.
 
 ## Numbers

@@ -5,7 +5,7 @@
 issues were exceptions to them. With the defaults, a call of 3 s behind a slow port stayed open for 40 s on real processes, and for 132 s in a simulation.
 
 **Decision.** Once every rank has made a call, it ends within `timeout_s`, and within 30 s of a host or rank stopping. The rank's process keeps two dates that move only on
-proof, as `protocol/agree/clocks.py` explains. Nothing forecasts. A reviewer, a model, proposed the rule and built a prototype.
+proof, as `protocol/agree/deadline/clocks.py` explains. Nothing forecasts. A reviewer, a model, proposed the rule and built a prototype.
 
 ## Options
 

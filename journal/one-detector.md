@@ -11,7 +11,7 @@ it stopped with rank 0, printed backtraces, kept the store alive, aborted a proc
 | **Keep the controllers' search, and let the backend say whether it may yet make a call** | Chosen |
 
 Every process group is a plain group, so the plain search already saw its steps. It only stood aside whenever the backend had a thread or a callback.
-`client/torch/idle_threads.py` now states the two cases in which a call can follow by itself: a future, and a call that is queued in another group.
+`client/torch/ordering/idle_threads.py` now states the two cases in which a call can follow by itself: a future, and a call that is queued in another group.
 
 **Result.** The source is about 160 lines shorter, and a rank has one thread fewer. Two known issues are closed.
 

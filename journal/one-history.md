@@ -7,7 +7,7 @@ A design review, by a model, proposed to stop telling them apart.
 
 ## Who may reform
 
-Every start of all controllers begins an epoch. `control/groups/history.py` has the rules. The review's model had four ranks, and no replacements, spares or `min_size`.
+Every start of all controllers begins an epoch. `control/groups/membership/history.py` has the rules. The review's model had four ranks, and no replacements, spares or `min_size`.
 `tests/control/test_one_history.py` adds those, with exits and ranks that are left out, and calls the product's own `quorums.py`.
 
 | Rules | The model finds |

@@ -3,7 +3,7 @@
 ## The problem
 
 `run` went on without a lost host, which a device mesh or a sharded model cannot do. A PyTorch job had to restart from its checkpoint, which took 49 to 55 s with
-torchrun's defaults on four hosts. `control/groups/spares.py` and `client/shards.py` state the rules that replace that.
+torchrun's defaults on four hosts. `control/groups/membership/spares.py` and `client/elastic/shards.py` state the rules that replace that.
 
 ## Who gives a spare its ranks
 

@@ -18,7 +18,7 @@ such guesses gone wrong, and each fix added a case. Three wrong answers stayed o
 | Make `has_state` compulsory | Not built. It mends the second bug only: the order of applying and sharing stays the program's |
 | The library owns the state and the order of a step | Chosen. A trial of 80 lines split no states in 100 simulated stories |
 
-`client/loop.py` and `client/recovery.py` state the rules.
+`client/elastic/loop.py` and `client/elastic/recovery.py` state the rules.
 
 ## Decisions inside it
 

@@ -18,7 +18,7 @@ TESTS = {
     "agent": "agent/test_packets.py",
     "bench": "bench/test_payload.py",
     "bench/tuning": "bench/test_baselines.py",
-    "client": "client/test_feeding.py::test_calls_of_two_steps_with_padding",
+    "client/buffers": "client/test_feeding.py::test_calls_of_two_steps_with_padding",
     "client/experts": "client/test_experts.py::test_so_many_tokens_that_each_host_learns_only_of_its_own",  # noqa: E501
     "client/torch/local": "torch_backend/test_one_host.py::test_races_mistakes_and_memory",
     "model": "model/test_graph.py",

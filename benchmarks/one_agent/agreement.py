@@ -10,8 +10,8 @@ from typing import TYPE_CHECKING
 from benchmarks.one_agent import mirror
 from benchmarks.one_agent.addresses import VERSION
 from timeweave.protocol.advice import Steering
+from timeweave.protocol.agree.commit.votes import tag_of
 from timeweave.protocol.agree.messages import Call, Confirmation, Orders, Status, Table, Vote
-from timeweave.protocol.agree.votes import tag_of
 from timeweave.protocol.calls import VARYING_KEY
 from timeweave.protocol.liveness.messages import Ping, Pong, Reply
 

@@ -20,9 +20,9 @@ import numpy as np
 from benchmarks.one_agent import mirror
 from benchmarks.one_agent.others import Others
 from benchmarks.one_agent.scene import Scene
-from timeweave.client.agent_socket import AgentSocket
-from timeweave.client.environment import Identity
 from timeweave.client.group import Group
+from timeweave.client.session.agent_socket import AgentSocket
+from timeweave.client.session.environment import Identity
 from timeweave.machine import peak_private_bytes
 from timeweave.remote.rendezvous import Answer, Join
 from timeweave.remote.statedir import StateDir

@@ -4,7 +4,7 @@ Found by a tester, a model that had written none of the code. Pre and post hooks
 
 **Cause.** PyTorch runs them in its dispatcher's kernels, which the backend bypasses.
 
-**Fix.** The process group keeps the hooks and runs them itself (`client/torch/observers.py`), and `NanCheckHook.attach` turns on the backend's own
+**Fix.** The process group keeps the hooks and runs them itself (`client/torch/interop/observers.py`), and `NanCheckHook.attach` turns on the backend's own
 check. A work also gives its sequence number. Hooks that a C++ extension registers still do not run, as Python cannot reach them.
 
 **Test.** `test_hooks` in `tests/torch_backend/test_like_gloo.py` compares what the hooks see with Gloo, on 2.14.

@@ -7,7 +7,7 @@ Timeweave's `wait()` blocked until Gloo's call had ended, which could deadlock. 
 for a functional result that had only been passed on.
 
 **Fix.** It takes out just its own entry, by `Work.synchronize()`, as Gloo does. That finds only a work that PyTorch's C++ has registered as it is, so the
-backend has a `PythonCallbackWork` returned from a call that does nothing else (`client/torch/registry.py`).
+backend has a `PythonCallbackWork` returned from a call that does nothing else (`client/torch/ordering/registry.py`).
 
 **Failed tries.** `_register_work` registers a wrapper, which `synchronize()` does not find. The first fix put off the `wait_tensor` while the registry held more
 calls than the backend's own. Gloo never takes out its messages, so that needed a limit, and the hang came back after 128 calls.

@@ -4,7 +4,7 @@ Testers, which were models, showed it twice. One rank aborted after `join(2)`, a
 
 **Cause.** `counted` knew only the errors that the program had looked at, and was true if there were none.
 
-**Fix.** `client/counting.py` lists all that such a program may mean: a call that it gave up waiting for, any call whose end it has not seen, and no call. "No call" is false after the
+**Fix.** `client/session/counting.py` lists all that such a program may mean: a call that it gave up waiting for, any call whose end it has not seen, and no call. "No call" is false after the
 program's own exception or abort, and true only if no rank lost a call. If the readings differ, testing `counted` raises.
 
 **Not taken.** Plain false whenever no call raised is simpler, but a loop with a planned reform would repeat its step for ever.

@@ -5,7 +5,7 @@ healed.
 
 **Cause.** A reform knew only what errors had blamed, 20 s before.
 
-**Fix.** After a loss or any blame, and before an admission, every host pings one of them (`control/groups/muster.py`). Its own answer
+**Fix.** After a loss or any blame, and before an admission, every host pings one of them (`control/groups/membership/reachability.py`). Its own answer
 decides whether it stays. One that gives none is judged by the blame.
 
 **Test.** `a_cut_heals_before_the_reform` in `tests/client/simulation/test_messages.py`, and `tests/client/test_muster.py`.

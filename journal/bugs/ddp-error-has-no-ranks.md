@@ -4,7 +4,7 @@ A tester, which was a model that had written none of the code, found it. The man
 
 **Cause.** PyTorch's C++ turns a future's error into a bare `RuntimeError` that quotes it.
 
-**Fix.** The backward pass and a future's `wait` and `value` raise the quoted error again (`client/torch/through_cpp.py`).
+**Fix.** The backward pass and a future's `wait` and `value` raise the quoted error again (`client/torch/interop/through_cpp.py`).
 
 **Not built.** Waiting for each future in the autograd engine's last callback would also wait for calls that a program means to leave open.
 

@@ -2,7 +2,7 @@
 
 Found by a tester, a model that had written none of the code. The error blamed a signal's handler, though there was none. 0.3.0 was right.
 
-**Cause.** `admit` in `client/torch/order.py` found a result's maker by shared bytes, and an empty tensor has none. So it took the result for
+**Cause.** `admit` in `client/torch/ordering/order.py` found a result's maker by shared bytes, and an empty tensor has none. So it took the result for
 another backend's, and waited for it inside the runner that it had entered.
 
 **Fix.** PyTorch's registry now says whose the result is, [without a wait](inflight-call-waits-for-itself.md).

@@ -8,7 +8,7 @@ A tester, which was a model that had written none of the code, found it on 0.3.0
 **Cause.** The quorum was checked before hosts were left out. And hosts that heard and repeated a verdict against most of the
 group were taken for its culprits.
 
-**Fix.** `control/groups/blame.py` turns such a verdict against the hosts that it spared. The quorum is checked again after every
+**Fix.** `control/groups/membership/blame.py` turns such a verdict against the hosts that it spared. The quorum is checked again after every
 exclusion. If too few would remain, all stay.
 
 **Test.** `test_a_root_that_blames_all_who_hear_it_is_the_one_left_out` and `test_the_quorum_is_counted_after_hosts_are_left_out`

@@ -1,6 +1,6 @@
 # A finalizer that waits for a call breaks the group, or hangs
 
-Found by a model that read `client/torch/entering.py`. A program whose handles wait for their calls in `__del__` failed at its third all-reduce, with an error
+Found by a model that read `client/torch/ordering/entering.py`. A program whose handles wait for their calls in `__del__` failed at its third all-reduce, with an error
 about a signal's handler. 0.3.0 ran it. With messages it hung, as did 0.3.0: the finalizer ran on the thread that moves them.
 
 **Cause.** The garbage collector runs finalizers wherever an object is made: in the middle of a call, where the backend took them for handlers, or on

@@ -7,7 +7,7 @@ A tester, which was a model that had written none of the code, found it on 0.3.0
 **Cause.** Subgroups were derived from the parent's first agents, so that ranks on either side of a restart agreed. Each then had
 to resume.
 
-**Fix.** Ranks tell a resumption which subgroups they have made and not used (`client/offspring.py`). Only those keep the old
+**Fix.** Ranks tell a resumption which subgroups they have made and not used (`client/subgroups/offspring.py`). Only those keep the old
 agents.
 
 **Test.** `subgroups_are_made_after_a_restart_with_no_controller` in `tests/client/simulation/test_programs.py`, which also

@@ -5,7 +5,7 @@ Found by a tester, a model that had written none of the code. In a subgroup, lat
 **Cause.** A failure reached only routes that existed, and one whose text had "has left" was ignored.
 
 **Fix.** Verdicts carry a `Departure`. A process whose messages end tells its agent, which answers the summons of any route that the rank
-has not made, and repeats its answer at once to those that have asked (`protocol/agree/unmade.py`). All stages now hear after 19 s.
+has not made, and repeats its answer at once to those that have asked (`protocol/agree/deadline/unmade_routes.py`). All stages now hear after 19 s.
 
 **Test.** `a_pipelines_first_rank_dies_before_it_sends` in `tests/client/simulation/test_messages.py`.
 

@@ -9,7 +9,7 @@ storage, and waits for each. Here the queue's thread did so, and one of them was
 **The same mistake elsewhere.** A second call on another part of a result broke the group. A `work.wait()` also waited for functional calls on
 other parts of its storage. A failed result's error was used up by a call that it was passed to, so the program then read NaN with no error.
 
-**Fix.** `client/torch/registry.py` is the only place that touches the registry, and only on the program's threads. Its `wait_tensor` waits for other
+**Fix.** `client/torch/ordering/registry.py` is the only place that touches the registry, and only on the program's threads. Its `wait_tensor` waits for other
 backends' calls alone: ours just report themselves, and those that have not succeeded are put back. Order comes from shared bytes, as for any call.
 
 **A wrong guess.** Finding a result's makers among the open calls by their storage is shorter. But it takes an in-place result of Gloo's for ours

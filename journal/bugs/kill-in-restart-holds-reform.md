@@ -6,6 +6,6 @@ A tester, which was a model that had written none of the code, found it. It was 
 
 **Cause.** A resuming rank with no agent kept sending signs of life, and dropped the answers that would have told it to stop.
 
-**Fix.** It reads them as it does any other answer (`client/joining.py`). On a testbed, going on takes 7.2 s from the kill.
+**Fix.** It reads them as it does any other answer (`client/session/joining.py`). On a testbed, going on takes 7.2 s from the kill.
 
 **Test.** `test_an_agent_that_is_killed_during_a_restart_does_not_hold_up_the_reform` in `tests/client/simulation/test_resuming.py`.

@@ -1,6 +1,6 @@
 # A longer timeout is lost if another call ends just then
 
-Found by a model that read `client/torch/timeouts.py`, and shown with a scripted agent. A call's own timeout, or a new one for the group, fell back
+Found by a model that read `client/torch/backend/timeouts.py`, and shown with a scripted agent. A call's own timeout, or a new one for the group, fell back
 to the group's old one. So a late rank could fail a call early.
 
 **Cause.** When a call with a long timeout ended, the group's thread worked out the longest that was left, and then wrote it, and the group's own too.

@@ -9,7 +9,7 @@ on Python's lock, and then requests timed out and were repeated. The leader also
 scanned every host's list of places. `Node._busy_in` was quadratic too, but no part of this.
 
 **Fix.** A process resumes its idle subgroups eight at a time, in the order of their names, so that all ranks work on the same ones
-(`client/turns.py`). One that has a call, or has just stepped, does not wait. The leader looks at a quiet meeting less often the more there are.
+(`client/session/turns.py`). One that has a call, or has just stepped, does not wait. The leader looks at a quiet meeting less often the more there are.
 With 8 hosts on 4 shared cores, the job's calls now paused for 2.6 s, and all 300 had stepped again after 18 s.
 
 **A failed try.** Spacing each process's requests by 10 ms was enough for 4 hosts. With 8, the cores were still full, and nothing had formed after 69 s.

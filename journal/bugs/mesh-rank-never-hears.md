@@ -4,7 +4,7 @@ A tester, which was a model that had written none of the code, found it. It wait
 
 **Cause.** Each group fails on its own, and that neighbour was only late.
 
-**Fix.** A rank that has had the error passes it on in each group that it has not used since, 20 s after the loss (`client/torch/alarms.py`).
+**Fix.** A rank that has had the error passes it on in each group that it has not used since, 20 s after the loss (`client/torch/backend/alarms.py`).
 
 **Not built.** Aborting all groups at the first error would break survivors that go on in the whole ones. The idle world group cannot carry the news, since it also ends when a rank has simply finished.
 

@@ -8,7 +8,7 @@ the arrival timeout, which under PyTorch is 30 minutes by default. 0.3.0 does th
 **Fix, under PyTorch.** A process knows whether its only thread is blocked. After 10 s it writes its groups' counts of calls to PyTorch's store, and looks for a ring there
 (`client/torch/deadlock.py`). `tests/torch_backend/test_losing.py` has a ring of four.
 
-**Fix, in the plain client.** It has no shared store, so such a process tells the controllers its groups' steps every 5 s, and they look for the ring (`client/stuck.py`, `control/groups/rings.py`).
+**Fix, in the plain client.** It has no shared store, so such a process tells the controllers its groups' steps every 5 s, and they look for the ring (`client/session/deadlocks.py`, `control/groups/membership/deadlocks.py`).
 They store nothing. The backend keeps its own search, since it alone knows of its queued calls. The cost is one weak reference for each wait, and those requests during a wait of over 10 s.
 
 **Fix, for messages and new subgroups.** A message's route is a group, so it is told of like the others. Either end may not have made it yet, as with a subgroup that is made at its first use.

@@ -8,7 +8,7 @@ reformed the parent, which told the fourth yes.
 **Cause.** Every reform worked a subgroup's last step out afresh, from those who had come to it. So the reverse happened too, and so did
 a split between two parents, or two reforms of one parent: 13 of 40 random stories had two verdicts.
 
-**Fix.** A generation's end is decided once, by compare-and-swap on its own group's record (`control/groups/endings.py`). A parent's
+**Fix.** A generation's end is decided once, by compare-and-swap on its own group's record (`control/groups/membership/subgroup_steps.py`). A parent's
 reform reads it there, or writes it there before it answers. The subgroup's own reform and resumption then keep to it.
 
 **The same mistake elsewhere.** A route's resumption could count a message, from which one end returned, and the group's reform then told

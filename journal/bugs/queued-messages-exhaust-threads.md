@@ -7,6 +7,6 @@ system's limit on threads or descriptors, a healthy group breaks.
 also made a subgroup of its own, with two threads and a connection to the agent, to look out for its peer's death.
 
 **Fix.** A wait for earlier calls is now a generator, and one thread runs all of a group's queued messages and their futures' timeouts
-(`client/torch/usher.py`). Calls that are queued for the same ranks share one lookout. So threads grow with peers, and not with messages.
+(`client/torch/ordering/waiting_thread.py`). Calls that are queued for the same ranks share one lookout. So threads grow with peers, and not with messages.
 
 **Test.** `test_queued_messages_share_a_few_threads` in `tests/torch_backend/test_like_gloo.py`.

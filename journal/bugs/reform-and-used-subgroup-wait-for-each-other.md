@@ -4,7 +4,7 @@ A model found it in simulated stories. After a loss, rank 1 went to `reform()`, 
 
 **Cause.** The controllers knew of such a wait only in a subgroup that had made no step.
 
-**Fix.** `client/standstill.py` extends that to any subgroup or route in which the thread that connected has been blocked for 5 s. A reform lists its open calls, so a rank that has started the call is not taken for absent.
+**Fix.** `client/subgroups/standstill.py` extends that to any subgroup or route in which the thread that connected has been blocked for 5 s. A reform lists its open calls, so a rank that has started the call is not taken for absent.
 
 **Test.** The `reform` cases of `test_every_error_names_the_lost_host_within_30_s`, and the test after it for programs that must not fail.
 

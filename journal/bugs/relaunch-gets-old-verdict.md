@@ -8,7 +8,7 @@ the agents answered with that one's verdict.
 **Cause.** A launch was known only by its name and generation.
 
 **Fix.** Each launch has a random id, which is in its membership, its subgroups' names and its ranks' requests. A record that goes
-leaves a trace (`control/groups/archive.py`), so a later launch is still all newcomers, and its steps still jump.
+leaves a trace (`control/groups/membership/archive.py`), so a later launch is still all newcomers, and its steps still jump.
 
 **Test.** `a_name_is_used_again_on_an_empty_store` in `tests/client/simulation/test_programs.py`, which also catches the bug when
 it is planted again. Also `test_a_name_whose_record_has_gone_is_still_known_in_a_later_term` in

@@ -12,7 +12,7 @@ Only a try's last answer counted as a sign of life, so a process could also give
 - A spare that had been paused for longer than the timeout raised beside a healthy job. Its last request withdrew, and was answered before the controllers had looked at the launch.
 - An idle host raised while the controllers were [waiting for a silent member](restart-overrules-living-member.md). That ended a job which would have gone on from its checkpoint.
 
-**Fix.** `client/rejoining.py` counts from the last answer that showed life, and ends a try when the time is over. A short timeout never cuts a try below its usual length.
+**Fix.** `client/session/rejoining.py` counts from the last answer that showed life, and ends a try when the time is over. A short timeout never cuts a try below its usual length.
 The controllers tell every process that they are waiting for a holder. A restarted member's error names the ranks that are missing.
 
 **Cost.** A process no longer waits on by chance, so a member that returns just after the timeout finds the rest gone. The job still does not go on with the spare in the silent member's place, since no member has come.

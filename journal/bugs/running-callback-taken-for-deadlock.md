@@ -5,7 +5,7 @@ Rank 0 sent a request and waited for the reply. Rank 1 waited in a barrier, whil
 
 **Cause.** The search counted only callbacks that had yet to start. One that is running has left its call's list, and is on one of Timeweave's threads, which count as making no calls.
 
-**Fix.** A process keeps the set of its running callbacks (`client/hazards.py`), and is not stuck while that has any. PyTorch's search reads it too.
+**Fix.** A process keeps the set of its running callbacks (`client/buffers/hazards.py`), and is not stuck while that has any. PyTorch's search reads it too.
 
 **Cost.** An insertion and a removal for each callback. A ring beside a callback that never returns waits for the arrival timeout.
 

@@ -5,7 +5,7 @@ Found by a tester, a model that had written none of the code. 11 of 12 kills of 
 **Cause.** A message in doubt had no number, so an end that had seen message N commit settled N + 1.
 
 **Fix.** A message's number is its last step on its route. Each end brings its doubts and the last step that it saw commit, and
-`control/groups/verdicts.py` compares them.
+`control/groups/membership/verdicts.py` compares them.
 
 **Test.** `agents_crash_under_streams` in `tests/client/simulation/test_messages.py`, with the old rule planted.
 

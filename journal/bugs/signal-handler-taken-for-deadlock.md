@@ -5,7 +5,7 @@ Two ranks waited for each other's message, and a handler would have sent one lat
 
 **Cause.** The search counted threads and callbacks as able to make the missing call, but not handlers.
 
-**Fix.** A process is not stuck while it has a Python handler for any signal (`client/stuck.py`), in the plain client and under PyTorch.
+**Fix.** A process is not stuck while it has a Python handler for any signal (`client/session/deadlocks.py`), in the plain client and under PyTorch.
 Those of Python itself, of asyncio and of PyTorch's data loader do not count, since they make no call.
 
 **Cost.** A true ring waits for its timeout if one of its processes has a handler, even one that only sets a flag. Nothing shows whether a signal will come, or what the handler will do.

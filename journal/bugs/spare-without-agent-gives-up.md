@@ -4,7 +4,7 @@ A model saw it in a simulation, and another found what it takes: the agent is lo
 
 **How it showed.** The spare raised `NoAgent` at the arrival timeout, though its launch lived. At other times it waits for `rejoin_timeout_s`. The members went on, with no spare.
 
-**Cause.** `_persist` in `client/loop.py` tried again only once an answer had shown that the launch was running. Each `run` started without that knowledge, and a spare with no agent asks nothing.
+**Cause.** `_persist` in `client/elastic/loop.py` tried again only once an answer had shown that the launch was running. Each `run` started without that knowledge, and a spare with no agent asks nothing.
 
 **Fix.** A process that asks for a further run has heard of its launch already, so its time begins with the call.
 

@@ -4,7 +4,7 @@ A tester, which was a model that had written none of the code, found it. 0.3.0 h
 
 **How it showed.** Three racks of two hosts lost their spines. After two plain reforms, all-reduces returned the sum of two ranks.
 
-**Cause.** After three anchors had been outnumbered, `control/groups/muster.py` threw away what it had measured. The reform then went by
+**Cause.** After three anchors had been outnumbered, `control/groups/membership/reachability.py` threw away what it had measured. The reform then went by
 the blame, in which all who blame the root are one side. That side passed the quorum, and each generation halved the last.
 
 **Fix.** The largest side that was found settles it, however small, so the quorum fails and all stay. Such a reform waits for every live

@@ -9,7 +9,7 @@ the stack showed two threads:
 - The backend's, which looks for deadlocks. Up to a second after a long wait has ended, it takes its entry out of the store.
 - Gloo's worker, which can have the last hold on a finished call's tensor. `destroy_process_group` does not join it while a mesh or a variable still holds the group. That is PyTorch's own bug, and it needs only a busy processor.
 
-**Fix.** `client/torch/exiting.py` runs after the program's own exit handlers. It stops the backend's watchers between two rounds, and waits until the backend's other threads and Gloo's have been seen asleep.
+**Fix.** `client/torch/interop/exiting.py` runs after the program's own exit handlers. It stops the backend's watchers between two rounds, and waits until the backend's other threads and Gloo's have been seen asleep.
 
 **Tests.** `test_no_thread_aborts_the_exit` has a case for each thread, and each aborts without the fix. With Gloo's workers delayed by the preloaded library, the FSDP example aborted in 7 of 8 runs before, and in 0 of 42 after.
 

@@ -9,7 +9,7 @@ gone on without them.
 whoever was waiting.
 
 **Fix.** Heartbeats list the places that a host's processes hold, and a name is in use while any is held
-(`control/groups/attendance.py`). Only new processes are compared in size.
+(`control/groups/liveness/attendance.py`). Only new processes are compared in size.
 
 **Test.** `a_second_launch_waits_while_an_agent_restarts` in `tests/client/simulation/test_programs.py`, which also catches the
 bug when it is planted again.

@@ -4,7 +4,7 @@ A tester, which was a model that had written none of the code, found it. A repea
 
 **Cause.** The search read only `__dict__`.
 
-**Fix.** It reads slots too. Besides, the garbage collector lists every module, optimizer, scheduler and scaler (`client/torch/unnamed.py`). Those that work on the state's tensors join the state.
+**Fix.** It reads slots too. Besides, the garbage collector lists every module, optimizer, scheduler and scaler (`client/torch/job/unnamed.py`). Those that work on the state's tensors join the state.
 The rest are digested after each step, and a change is refused.
 
 **Not built.** PyTorch's global hooks miss what never runs, such as an average of the weights, and `torch.compile` traces them.

@@ -19,12 +19,12 @@ from timeweave.errors import (
 )
 
 if TYPE_CHECKING:
+    from timeweave.client.elastic.runs import run
+    from timeweave.client.elastic.state import State
     from timeweave.client.experts.reference import reference_combine
     from timeweave.client.group import Group, connect
-    from timeweave.client.pending import Pending, Receipt
     from timeweave.client.reformed import Reformed
-    from timeweave.client.runs import run
-    from timeweave.client.state import State
+    from timeweave.client.session.pending import Pending, Receipt
     from timeweave.model.schedule_file import load_schedule
     from timeweave.protocol.sums import reference_reduce_scatter
 
@@ -52,10 +52,10 @@ _MODULES = {
     "Group": "client.group",
     "Reformed": "client.reformed",
     "connect": "client.group",
-    "State": "client.state",
-    "run": "client.runs",
-    "Pending": "client.pending",
-    "Receipt": "client.pending",
+    "State": "client.elastic.state",
+    "run": "client.elastic.runs",
+    "Pending": "client.session.pending",
+    "Receipt": "client.session.pending",
     "load_schedule": "model.schedule_file",
     "reference_combine": "client.experts.reference",
     "reference_reduce_scatter": "protocol.sums",

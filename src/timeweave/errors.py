@@ -59,7 +59,7 @@ class OutcomeUnknown(CollectiveError):
         return self._doubt.counted(self._held) if hasattr(self, "_doubt") else None
 
     def hold(self, doubt: Any, result: Any, is_early: bool = False) -> None:
-        """For the group's own use. `doubt` is the call's `client.doubt.Doubt`."""
+        """For the group's own use. `doubt` is the call's `client.session.doubt.Doubt`."""
         self._doubt, self._held, self._is_early = doubt, result, is_early
 
 

@@ -7,8 +7,8 @@ from unittest.mock import Mock
 
 from timeweave.agent import ipc
 from timeweave.agent.clients import Connection
-from timeweave.client.agent_socket import decode
-from timeweave.client.channel import MAX_OPEN_CALLS
+from timeweave.client.session.agent_socket import decode
+from timeweave.client.session.channel import MAX_OPEN_CALLS
 
 
 def test_beats_leave_room_for_all_that_open_calls_are_owed():

@@ -11,7 +11,7 @@ import pytest
 from tests.client.ranks import Job, run_checked, star
 from timeweave.agent import ipc
 from timeweave.agent.mapping import sealed_file
-from timeweave.client.agent_socket import AgentSocket
+from timeweave.client.session.agent_socket import AgentSocket
 from timeweave.machine import memory_file
 from timeweave.model.membership import Member, Membership
 from timeweave.remote.statedir import StateDir

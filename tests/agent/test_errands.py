@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from timeweave.agent.errands import Errands
-from timeweave.control.groups.telemetry import Telemetry
+from timeweave.control.groups.metrics.telemetry import Telemetry
 from timeweave.errors import Unavailable
 from timeweave.model.membership import Member, Membership
 from timeweave.protocol.telemetry.recent import Recent

@@ -19,8 +19,8 @@ from timeweave.agent import relay as relays
 from timeweave.agent.door import Door
 from timeweave.agent.line import Line
 from timeweave.agent.sockets import accept_forever
-from timeweave.client import asking
-from timeweave.client.environment import identify
+from timeweave.client.session import asking
+from timeweave.client.session.environment import identify
 from timeweave.errors import InputError, Unavailable
 from timeweave.remote.connection import Controllers, Refused, read_answer
 from timeweave.remote.grants import Revoke

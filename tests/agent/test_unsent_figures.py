@@ -12,7 +12,7 @@ from benchmarks.clusters import leaf_spine
 from benchmarks.service import LocalService
 from tests.open_bugs import still_open
 from tests.simulation.job import require
-from timeweave.client.agent_socket import AgentSocket
+from timeweave.client.session.agent_socket import AgentSocket
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 STEPS = 5

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from timeweave.client.group import Group, connect
-from timeweave.client.joining import Joiner
+from timeweave.client.session.joining import Joiner
 
 
 def join_launch(*arguments, admit, **keywords):

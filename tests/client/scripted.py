@@ -9,9 +9,9 @@ import msgspec
 import numpy as np
 
 from timeweave.agent import ipc
-from timeweave.client.agent_socket import AgentSocket
-from timeweave.client.environment import Identity
 from timeweave.client.group import Group
+from timeweave.client.session.agent_socket import AgentSocket
+from timeweave.client.session.environment import Identity
 from timeweave.model.membership import Member, Membership
 from timeweave.remote.rendezvous import Answer, Join
 

@@ -20,9 +20,10 @@ from tests.client.scripted import MEMBERS, ScriptedAgent
 from tests.waiting import eventually
 from timeweave import CollectiveError, Group, InputError, OutcomeUnknown, UnwrittenResult
 from timeweave.agent import ipc
-from timeweave.client import joining, operations, programs, resuming
-from timeweave.client.agent_socket import AgentSocket
-from timeweave.client.memory import locate
+from timeweave.client.buffers.memory import locate
+from timeweave.client.collectives import operations, programs
+from timeweave.client.session import joining, resuming
+from timeweave.client.session.agent_socket import AgentSocket
 from timeweave.model.membership import Member, Membership
 from timeweave.remote.rendezvous import MAX_FAILURE_LENGTH, Answer, Progress
 from timeweave.remote.statedir import StateDir
@@ -231,7 +232,7 @@ def test_half_of_an_operation_does_not_count(agent, state, two_steps):
 
 
 def test_time_that_runs_out_between_two_beats_calls_no_agent_frozen(agent, monkeypatch):
-    monkeypatch.setattr("timeweave.client.deadline.LAST_CHANCE_S", 0.9)
+    monkeypatch.setattr("timeweave.client.session.deadline.LAST_CHANCE_S", 0.9)
     pending = agent.group.start.all_to_all(*buffers(np.empty))
     agent.send(ipc.Beat(left_s=0.9, trouble="host b gave no sign of life"))
     with pytest.raises(CollectiveError, match=r"host b gave no sign.*no verdict in time"):
@@ -240,7 +241,7 @@ def test_time_that_runs_out_between_two_beats_calls_no_agent_frozen(agent, monke
 
 @ALLOCATORS
 def test_a_frozen_agent_that_wakes_cannot_touch_the_callers_memory(agent, empty, monkeypatch):
-    monkeypatch.setattr("timeweave.client.deadline.SILENCE_S", 1)
+    monkeypatch.setattr("timeweave.client.session.deadline.SILENCE_S", 1)
     out, data = buffers(empty)
     pending = agent.group.start.all_to_all(out, data)
     with pytest.raises(CollectiveError, match="agent of host a is frozen"):
@@ -315,7 +316,7 @@ def test_a_callback_that_exits_does_not_leave_later_calls_open(agent, fails):
 
 
 def test_beats_keep_a_slow_call_alive(agent, monkeypatch):
-    monkeypatch.setattr("timeweave.client.deadline.SILENCE_S", 1)
+    monkeypatch.setattr("timeweave.client.session.deadline.SILENCE_S", 1)
     pending = agent.group.start.barrier()
     for _ in range(12):
         time.sleep(0.2)
@@ -476,7 +477,7 @@ def test_a_chain_of_failed_calls_spares_every_input(agent, empty):
 @pytest.mark.parametrize("seen", [False, True])
 def test_a_subgroup_does_not_send_on_what_a_failed_call_left(agent, state, monkeypatch, seen):
     other = ScriptedAgent(state, attach=False)
-    monkeypatch.setattr("timeweave.client.channel.AgentSocket", lambda *_: other.client)
+    monkeypatch.setattr("timeweave.client.session.channel.AgentSocket", lambda *_: other.client)
     subgroup = agent.group.subgroup([0, 1])
     subgroup._joiner.ask_to_be_waited_for = lambda request: False
     out, data = buffers()
@@ -577,7 +578,7 @@ def test_a_process_that_exits_on_its_error_first_says_why_it_will_not_resume():
     program = """
 import time
 from unittest.mock import MagicMock
-from timeweave.client.resuming import Resumption
+from timeweave.client.session.resuming import Resumption
 seat = MagicMock(request=lambda reason, **_: reason)
 seat.new_joiner().depart = lambda reason, _: time.sleep(0.1) or print(reason, flush=True)
 Resumption(seat, -1, print).give_up("host h0 is dead")

@@ -7,7 +7,8 @@ from tests.client.ranks import Job, run_checked
 from tests.client.scripted import ScriptedAgent
 from timeweave import CollectiveError, OutcomeUnknown
 from timeweave.agent import ipc
-from timeweave.client import copying, programs
+from timeweave.client.buffers import copying
+from timeweave.client.collectives import programs
 from timeweave.remote.statedir import StateDir
 
 

@@ -11,8 +11,8 @@ import timeweave
 from tests.client.scripted import MEMBERS, ScriptedAgent
 from tests.client.test_channel import agent, state  # noqa: F401
 from timeweave.agent import ipc
-from timeweave.client import joining
-from timeweave.client.deadline import LAST_CHANCE_S, Deadline
+from timeweave.client.session import joining
+from timeweave.client.session.deadline import LAST_CHANCE_S, Deadline
 from timeweave.errors import CollectiveError, InputError
 from timeweave.model.cause import Cause
 from timeweave.model.membership import Membership
@@ -235,7 +235,7 @@ def test_a_call_that_is_too_long_for_the_link_inside_its_host_is_refused(state):
 
 
 def test_a_rank_that_runs_out_of_time_tells_the_others_why(agent, monkeypatch):  # noqa: F811
-    monkeypatch.setattr("timeweave.client.ledger.MARKED_BYTES_PER_S", 1)
+    monkeypatch.setattr("timeweave.client.session.ledger.MARKED_BYTES_PER_S", 1)
     pending = agent.group.start.all_to_all(np.zeros(8, np.uint8), np.ones(8, np.uint8))
     agent.send(ipc.Beat(0, trouble="host b fell silent"))
     pending.join()
@@ -245,7 +245,7 @@ def test_a_rank_that_runs_out_of_time_tells_the_others_why(agent, monkeypatch): 
 
 
 def test_its_own_error_has_the_silent_host_in_its_fields(agent, monkeypatch):  # noqa: F811
-    monkeypatch.setattr("timeweave.client.ledger.MARKED_BYTES_PER_S", 1)
+    monkeypatch.setattr("timeweave.client.session.ledger.MARKED_BYTES_PER_S", 1)
     pending = agent.group.start.all_to_all(np.zeros(8, np.uint8), np.ones(8, np.uint8))
     agent.send(ipc.Beat(0, trouble="host b fell silent", cause=Cause("silent", (1,), ("b",))))
     pending.join()
@@ -260,7 +260,7 @@ def test_a_host_that_a_silent_agent_last_named_is_not_called_lost():
 
 
 def test_a_call_with_large_outputs_gives_up_on_a_frozen_agent_sooner(agent, monkeypatch):  # noqa: F811
-    monkeypatch.setattr("timeweave.client.ledger.MARKED_BYTES_PER_S", 1)
+    monkeypatch.setattr("timeweave.client.session.ledger.MARKED_BYTES_PER_S", 1)
     pending = agent.group.start.all_to_all(np.zeros(8, np.uint8), np.ones(8, np.uint8))
     agent.send(ipc.Beat(9, trouble="host b fell silent"))
     pending.join()

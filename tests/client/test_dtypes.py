@@ -5,8 +5,8 @@ import pytest
 
 from tests.client.ranks import Job, succeed
 from timeweave import CollectiveError, Group
-from timeweave.client.arguments import has_gaps, poison
-from timeweave.client.feeding import LEAST_FED_BYTES
+from timeweave.client.buffers.arguments import has_gaps, poison
+from timeweave.client.buffers.feeding import LEAST_FED_BYTES
 
 TABLE = np.dtype([("id", "i8"), ("label", "i8"), ("score", "f8")])
 VIEW = ["id", "score"]

@@ -9,7 +9,7 @@ atexit.register(lambda: print(relay.receive(0)))  # the first, so it runs last
 
 import socket, sys
 from pathlib import Path
-from timeweave.client.agent_socket import RelaySocket
+from timeweave.client.session.agent_socket import RelaySocket
 from timeweave.remote.statedir import StateDir
 
 state = StateDir.create(Path(sys.argv[1]), ["127.0.0.1:1"])

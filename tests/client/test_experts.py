@@ -16,7 +16,7 @@ import pytest
 import timeweave
 from tests.client.ranks import Job, everywhere, same_bits, succeed, values
 from timeweave.agent.mapping import Mapping
-from timeweave.client.ledger import Ledger
+from timeweave.client.session.ledger import Ledger
 from timeweave.model.schedule_file import decode_schedule
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.testbed import api

@@ -12,7 +12,8 @@ import pytest
 
 from tests.client.ranks import Job, everywhere, run_checked, succeed, values
 from timeweave import CollectiveError
-from timeweave.client import feeding, operations
+from timeweave.client.buffers import feeding
+from timeweave.client.collectives import operations
 from timeweave.model.faults import Fault
 
 pytestmark = pytest.mark.cluster
@@ -113,7 +114,7 @@ def test_a_failure_poisons_what_had_been_copied_and_nothing_follows(bed):
 
 FREEZES = """
 import os, signal, sys, numpy as np, timeweave
-from timeweave.client.operations import Operation
+from timeweave.client.collectives.operations import Operation
 Operation.start_feeds = lambda operation: None
 group = timeweave.connect(**eval(sys.argv[1]))
 group.start.all_to_all(*np.zeros((2, 2 << 20), np.int32))

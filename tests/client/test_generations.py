@@ -6,9 +6,8 @@ import random
 import msgspec
 import pytest
 
-from timeweave.control.groups.blame import Blame
-from timeweave.control.groups.custody import Stray
-from timeweave.control.groups.generations import (
+from timeweave.control.groups.membership.blame import Blame
+from timeweave.control.groups.membership.generations import (
     GRACE_S,
     LEAST_GRACE_S,
     Absent,
@@ -17,6 +16,7 @@ from timeweave.control.groups.generations import (
     decide,
     first_record,
 )
+from timeweave.control.groups.membership.state_holders import Stray
 from timeweave.model.custody import Custody, Held, Number
 from timeweave.remote.rendezvous import Join, Progress, name_ranks
 

@@ -8,8 +8,8 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from timeweave.control.groups import rendezvous as module
-from timeweave.control.groups.rendezvous import Rendezvous
+from timeweave.control.groups.membership import rendezvous as module
+from timeweave.control.groups.membership.rendezvous import Rendezvous
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.remote.rendezvous import Answer, Awaited, Holding, Join, Presence, Seated
 

@@ -10,7 +10,7 @@ from tests.client.ranks import Job, everywhere, run_checked, succeed
 from tests.waiting import eventually
 from timeweave import CollectiveError, InputError
 from timeweave.cli import main
-from timeweave.client.environment import identify
+from timeweave.client.session.environment import identify
 from timeweave.remote.rendezvous import draw_launch_id
 from timeweave.remote.statedir import StateDir
 

@@ -5,8 +5,8 @@ import pytest
 
 from timeweave import InputError
 from timeweave.agent import ipc
-from timeweave.client.operations import Programs
-from timeweave.client.programs import Compiler
+from timeweave.client.collectives.operations import Programs
+from timeweave.client.collectives.programs import Compiler
 
 RANKS = 4096
 

@@ -10,7 +10,7 @@ import pytest
 
 from tests.client.ranks import Job, star, succeed
 from tests.waiting import eventually
-from timeweave.client import memory, spares
+from timeweave.client.buffers import memory, pool
 from timeweave.client.group import Group
 from timeweave.testbed import api
 
@@ -120,21 +120,21 @@ def test_an_agent_gives_back_what_large_calls_took(groups):
 
 
 def test_spare_memory_goes_unless_it_is_missed():
-    waiting, segment = spares.Spares(4), memory.Segment(4096)
+    waiting, segment = pool.Spares(4), memory.Segment(4096)
     waiting.give(segment, 4096)
     assert waiting.take(1, 4095) is None and waiting.take(4096, 4096) is segment
     waiting.give(segment, 4096)
     segment = weakref.ref(segment)
-    waiting.sweep(time.monotonic() + spares.LEAST_WAIT_S + 1)
+    waiting.sweep(time.monotonic() + pool.LEAST_WAIT_S + 1)
     assert segment() is None
 
 
 def test_spare_memory_that_was_missed_waits_for_longer(monkeypatch):
-    waiting, now_s = spares.Spares(4), time.monotonic()
+    waiting, now_s = pool.Spares(4), time.monotonic()
     waiting.give("first", 1)
     waiting.sweep(now_s + 20)
     with monkeypatch.context() as patch:
-        patch.setattr(spares, "monotonic", lambda: now_s + 20)
+        patch.setattr(pool, "monotonic", lambda: now_s + 20)
         assert waiting.take(1, 1) is None
     waiting.give("second", 1)
     waiting.sweep(now_s + 30)

@@ -4,7 +4,7 @@ import pytest
 
 from tests.client.test_channel import agent, state  # noqa: F401
 from timeweave.agent import ipc
-from timeweave.client import joining
+from timeweave.client.session import joining
 from timeweave.errors import CollectiveError
 from timeweave.model.cause import Cause
 

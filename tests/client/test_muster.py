@@ -5,7 +5,7 @@ from math import inf
 import pytest
 from msgspec.structs import replace
 
-from timeweave.control.groups.muster import PATIENCE_S, QUIET_S, Asking, Muster
+from timeweave.control.groups.membership.reachability import PATIENCE_S, QUIET_S, Asking, Muster
 from timeweave.remote.release import PROTOCOL
 from timeweave.remote.rendezvous import Join
 

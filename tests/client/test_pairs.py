@@ -12,9 +12,10 @@ import pytest
 from tests.client.ranks import Job, everywhere, run_checked, same_bits, star, succeed, values
 from tests.waiting import eventually
 from timeweave import CollectiveError, InputError
-from timeweave.client import memory, pairs
-from timeweave.client.route import INLINE_BYTES, MAX_FORESEEN_BYTES, Forecast, Route
-from timeweave.client.transfer import Transfer
+from timeweave.client.buffers import memory
+from timeweave.client.messages import pairs
+from timeweave.client.messages.route import INLINE_BYTES, MAX_FORESEEN_BYTES, Forecast, Route
+from timeweave.client.messages.transfer import Transfer
 from timeweave.model.faults import Fault
 from timeweave.remote.rendezvous import renumber
 from timeweave.testbed import api

@@ -9,7 +9,8 @@ import pytest
 from tests.client.scripted import ScriptedAgent
 from timeweave import CollectiveError, Group
 from timeweave.agent import ipc
-from timeweave.client import channel, memory
+from timeweave.client.buffers import memory
+from timeweave.client.session import channel
 from timeweave.remote.statedir import StateDir
 
 CALL_BYTES = 4 << 20

@@ -13,12 +13,12 @@ from tests.client.test_generations import LONG_S, formed, hosts_of, join, launch
 from tests.client.test_rendezvous import ask
 from timeweave import CollectiveError, OutcomeUnknown
 from timeweave.agent import ipc
-from timeweave.client.environment import identify
-from timeweave.client.errors_met import ErrorsMet, Way
-from timeweave.control.groups import archive
-from timeweave.control.groups.generations import REMEMBERED_GENERATIONS
-from timeweave.control.groups.rendezvous import Rendezvous
-from timeweave.control.groups.verdicts import Witness, sure_step
+from timeweave.client.session.environment import identify
+from timeweave.client.session.errors_met import ErrorsMet, Way
+from timeweave.control.groups.membership import archive
+from timeweave.control.groups.membership.generations import REMEMBERED_GENERATIONS
+from timeweave.control.groups.membership.rendezvous import Rendezvous
+from timeweave.control.groups.membership.verdicts import Witness, sure_step
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.model.membership import Member, Membership
 from timeweave.remote.connection import Controllers

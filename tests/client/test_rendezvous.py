@@ -6,9 +6,9 @@ from unittest.mock import MagicMock
 import msgspec
 import pytest
 
-from timeweave.control.groups import archive, generations
-from timeweave.control.groups import rendezvous as module
-from timeweave.control.groups.rendezvous import Rendezvous
+from timeweave.control.groups.membership import archive, generations
+from timeweave.control.groups.membership import rendezvous as module
+from timeweave.control.groups.membership.rendezvous import Rendezvous
 from timeweave.control.leader import Leader
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.storage.blobs import Blobs, LocalDisk

@@ -8,9 +8,9 @@ import msgspec
 import pytest
 
 from tests.client.test_rendezvous import ask
-from timeweave.control.groups import generations, muster, replacements
-from timeweave.control.groups import rendezvous as module
-from timeweave.control.groups.rendezvous import Rendezvous
+from timeweave.control.groups.membership import generations, reachability, replacements
+from timeweave.control.groups.membership import rendezvous as module
+from timeweave.control.groups.membership.rendezvous import Rendezvous
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.errors import InputError
 from timeweave.model.cause import Cause
@@ -23,7 +23,7 @@ _tickets = itertools.count()
 def brisk(monkeypatch):
     monkeypatch.setattr(module, "POLL_S", 0.2)
     monkeypatch.setattr(generations, "GRACE_S", 0.05)
-    monkeypatch.setattr(muster, "PATIENCE_S", 0.05)  # no agents say whom they reach
+    monkeypatch.setattr(reachability, "PATIENCE_S", 0.05)  # no agents say whom they reach
 
 
 def in_event_loop(test):

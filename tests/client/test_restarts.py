@@ -14,7 +14,7 @@ from tests.client.ranks import Job, everywhere, run_checked, star, succeed
 from tests.client.test_failures import all_fail, start_rank
 from tests.waiting import eventually
 from timeweave import CollectiveError, InputError
-from timeweave.client import resuming
+from timeweave.client.session import resuming
 from timeweave.control.storage.replicated.etcd_process import find_etcd
 from timeweave.model.faults import Fault
 from timeweave.testbed import api

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from timeweave.client.experts.calls import TokenCalls
-from timeweave.client.family import Family
-from timeweave.client.ledger import Ledger
+from timeweave.client.session.ledger import Ledger
+from timeweave.client.subgroups.family import Family
 from timeweave.errors import CollectiveError
 from timeweave.model.cause import Cause
 

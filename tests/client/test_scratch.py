@@ -8,9 +8,9 @@ import pytest
 
 from timeweave.agent import ipc, requests
 from timeweave.agent.mapping import sealed_file
-from timeweave.client.arguments import dtype_name
-from timeweave.client.operations import Programs
-from timeweave.client.programs import Compiler
+from timeweave.client.buffers.arguments import dtype_name
+from timeweave.client.collectives.operations import Programs
+from timeweave.client.collectives.programs import Compiler
 from timeweave.errors import InputError
 from timeweave.remote.quota import Quota
 

@@ -11,8 +11,8 @@ import pytest
 
 import timeweave
 from timeweave import InputError, State
-from timeweave.client.loop import new_keeper
-from timeweave.client.recovery import load
+from timeweave.client.elastic.loop import new_keeper
+from timeweave.client.elastic.recovery import load
 from timeweave.model.custody import NOT_HELD, Number
 
 

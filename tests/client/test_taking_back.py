@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from timeweave.agent import mapping
-from timeweave.client import memory
+from timeweave.client.buffers import memory
 
 PAGE = 4096
 

@@ -7,8 +7,9 @@ from functools import partial
 import pytest
 
 from tests.client.test_channel import agent, buffers, state  # noqa: F401
-from timeweave.client import agent_socket, memory
-from timeweave.client.agent_socket import AgentSocket
+from timeweave.client.buffers import memory
+from timeweave.client.session import agent_socket
+from timeweave.client.session.agent_socket import AgentSocket
 from timeweave.errors import Unavailable
 from timeweave.remote.connection import Controllers
 from timeweave.remote.rendezvous import Join

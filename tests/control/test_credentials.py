@@ -9,7 +9,7 @@ from benchmarks.clusters import leaf_spine
 from tests.control.granting import Unplanned, command, grant
 from timeweave.agent import ipc
 from timeweave.cli import main
-from timeweave.client.agent_socket import AgentSocket
+from timeweave.client.session.agent_socket import AgentSocket
 from timeweave.control.api.endpoints import ENDPOINTS
 from timeweave.errors import CollectiveError, InputError
 from timeweave.model.membership import Member, Membership

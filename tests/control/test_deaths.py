@@ -4,9 +4,9 @@ import asyncio
 import select
 import socket
 
-from timeweave.client.environment import identify
-from timeweave.client.joining import Joiner
-from timeweave.control.groups import deaths
+from timeweave.client.session.environment import identify
+from timeweave.client.session.joining import Joiner
+from timeweave.control.groups.liveness import deaths
 from timeweave.remote.rendezvous import Join
 from timeweave.remote.statedir import StateDir
 

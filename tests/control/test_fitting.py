@@ -17,7 +17,7 @@ from timeweave.model.membership import Member, Membership
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.protocol.advice import Steering
 from timeweave.protocol.agree.messages import Table
-from timeweave.protocol.agree.versions import DIRECT_KEY, Versions, bequest
+from timeweave.protocol.agree.versions.choice import DIRECT_KEY, Versions, bequest
 from timeweave.protocol.calls import VARYING_KEY, HostCall, RankCall, Roster, plan_size
 from timeweave.protocol.exchange.experts.call import _key
 from timeweave.remote.connection import Refused

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.client.test_rendezvous import ask, request
-from timeweave.control.groups.rendezvous import Rendezvous
+from timeweave.control.groups.membership.rendezvous import Rendezvous
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.errors import InputError
 

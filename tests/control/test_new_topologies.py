@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from benchmarks.service import Root
 from tests.control.conftest import ScriptedService
 from tests.control.test_operator import SIZE, apply
-from timeweave.control.groups.rendezvous import Rendezvous
+from timeweave.control.groups.membership.rendezvous import Rendezvous
 from timeweave.model.topology import Host, Link, Topology
 from timeweave.remote.admin import Drain, GroupRequest
 from timeweave.remote.connection import Refused

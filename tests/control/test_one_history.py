@@ -1,4 +1,4 @@
-"""Tries the rules of `control.groups.history` on a small launch, in every order of events.
+"""Tries the rules of `membership.history` on a small launch, in every order of events.
 
 The controllers may restart on any earlier state of their disks. A process may stay away from any
 reform, be left out though it came, miss its admission for good, or exit. Spares and replacements
@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 import pytest
 
-from timeweave.control.groups import quorums
+from timeweave.control.groups.membership import quorums
 
 after_reform, may_have_gone_on = cache(quorums.after_reform), cache(quorums.may_have_gone_on)
 NONE = frozenset()

@@ -9,8 +9,8 @@ import pytest
 from benchmarks.clusters import leaf_spine
 from tests.control.granting import Unplanned
 from tests.waiting import eventually
-from timeweave.control.groups import generations, rendezvous
-from timeweave.control.groups.attendance import Attendance
+from timeweave.control.groups.liveness.attendance import Attendance
+from timeweave.control.groups.membership import generations, rendezvous
 from timeweave.remote.connection import Controllers
 from timeweave.remote.messages import Registration
 from timeweave.remote.rendezvous import EXITED, PATH, Answer, Holding, Join, Progress

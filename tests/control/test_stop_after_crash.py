@@ -2,7 +2,7 @@
 
 from math import inf
 
-from timeweave.control.groups import deaths
+from timeweave.control.groups.liveness import deaths
 
 
 def test_an_orderly_stop_soon_after_a_crash_on_its_host_is_no_death(monkeypatch):

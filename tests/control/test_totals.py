@@ -5,7 +5,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from timeweave.control.api.metrics import render_totals
-from timeweave.control.groups.totals import Spans, Totals
+from timeweave.control.groups.metrics.totals import Spans, Totals
 from timeweave.model.topology import Host, Link, Topology
 from timeweave.protocol.telemetry.meter import MAX_LINKS, Meter
 

@@ -10,7 +10,7 @@ import msgspec
 import pytest
 
 from timeweave.control.controller import Controller
-from timeweave.control.groups import archive
+from timeweave.control.groups.membership import archive
 from timeweave.control.leader import Leader
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.records import Group, Receipt

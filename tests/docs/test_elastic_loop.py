@@ -10,7 +10,7 @@ import pytest
 import timeweave
 from tests.client.ranks import Job, star, succeed
 from tests.docs.pages import ROOT, printed
-from timeweave.client import loop
+from timeweave.client.elastic import loop
 from timeweave.model.faults import Fault
 from timeweave.testbed import api
 

@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from timeweave.protocol.agree.cuts import Cuts
+from timeweave.protocol.agree.deadline.cuts import Cuts
 
 
 @pytest.mark.parametrize("has_room", [False, True])

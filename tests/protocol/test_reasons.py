@@ -5,8 +5,8 @@ import pytest
 
 from timeweave.agent import ipc
 from timeweave.model.membership import Member, Membership
+from timeweave.protocol.agree.deadline.reasons import late_ranks, spelled_out
 from timeweave.protocol.agree.messages import Verdict
-from timeweave.protocol.agree.reasons import late_ranks, spelled_out
 from timeweave.protocol.calls import Roster
 
 

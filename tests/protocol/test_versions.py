@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 from timeweave.model.membership import Member, Membership
 from timeweave.protocol.advice import Steering
-from timeweave.protocol.agree.versions import REGROWTH, Versions
+from timeweave.protocol.agree.versions.choice import REGROWTH, Versions
 from timeweave.protocol.calls import VARYING_KEY, Roster
 from timeweave.remote.messages import Assignment
 

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from timeweave.client import feeding
+from timeweave.client.buffers import feeding
 from timeweave.protocol.exchange.library import SHAPE
 from timeweave.protocol.slices import EDGE
 from timeweave.pump import library, tables

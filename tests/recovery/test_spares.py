@@ -11,7 +11,7 @@ import pytest
 import timeweave
 from tests.recovery.scene import ROOT, star
 from tests.waiting import eventually
-from timeweave.client.shards import Shards
+from timeweave.client.elastic.shards import Shards
 
 pytestmark = pytest.mark.cluster
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tests.testbed.meter import two_racks
 from timeweave.control.api.why import _add_wiring, dead_switches, healed_links
-from timeweave.control.groups.slowness import Slowness
+from timeweave.control.groups.metrics.slowness import Slowness
 from timeweave.control.state.twins import twins_of
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.remote.telemetry import SlowStep, Why

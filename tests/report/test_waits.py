@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from timeweave.cli.jobs import jobs_table
-from timeweave.control.groups import telemetry as gathered
-from timeweave.control.groups.waits import find_waits
+from timeweave.control.groups.metrics import telemetry as gathered
+from timeweave.control.groups.metrics.waits import find_waits
 from timeweave.model.membership import Member, Membership
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.telemetry.attendance import Arrival, Attendance, new_log

@@ -14,7 +14,7 @@ from timeweave.model.cause import Cause
 from timeweave.model.membership import Member, Membership
 from timeweave.model.schedule import Schedule
 from timeweave.model.workload import Workload
-from timeweave.protocol.agree.callers import Timeouts
+from timeweave.protocol.agree.commit.callers import Timeouts
 from timeweave.protocol.calls import RankCall
 from timeweave.protocol.cutter import SliceCutter
 from timeweave.protocol.slices import Slice

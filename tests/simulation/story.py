@@ -12,7 +12,7 @@ import numpy as np
 from tests.simulation import history
 from tests.simulation.job import Client, Controller, Job, require
 from tests.simulation.network import Network
-from timeweave.control.groups.generations import GRACE_S, Record, decide
+from timeweave.control.groups.membership.generations import GRACE_S, Record, decide
 from timeweave.remote.rendezvous import Join, Progress
 
 LAUNCH_ID = "the launch"  # which a replacement must show

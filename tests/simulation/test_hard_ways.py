@@ -10,7 +10,7 @@ from tests.simulation.default_timeout import also_at_the_default
 from tests.simulation.job import Controller, Job, Version
 from tests.simulation.network import Network
 from tests.simulation.test_promises import finish
-from timeweave.control.groups.generations import GRACE_S
+from timeweave.control.groups.membership.generations import GRACE_S
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan

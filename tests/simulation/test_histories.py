@@ -21,7 +21,7 @@ from tests.simulation.history import (
 )
 from tests.simulation.job import Violation
 from tests.simulation.luck import with_any_luck
-from timeweave.protocol.agree import member, root, shortcut, votes
+from timeweave.protocol.agree.commit import member, root, shortcut, votes
 from timeweave.protocol.exchange import compiled, step
 from timeweave.pump import library, pump
 

@@ -14,8 +14,8 @@ from tests.simulation.test_agreement import cluster, warm
 from tests.simulation.test_direct import launched, on_a_star
 from tests.simulation.test_promises import finish
 from timeweave.protocol.agree import limits
-from timeweave.protocol.agree.member import Member
-from timeweave.protocol.agree.round import Round
+from timeweave.protocol.agree.commit.member import Member
+from timeweave.protocol.agree.commit.round import Round
 
 
 def publish(network, name):

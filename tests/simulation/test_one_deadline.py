@@ -28,8 +28,8 @@ from tests.simulation.test_promises import GBPS, finish, star, start
 from tests.simulation.timed import FAULT_S, TimedJob, freeze_host, run_timed
 from timeweave.model.cause import Cause
 from timeweave.model.topology import Host, Link, Switch, Topology
+from timeweave.protocol.agree.deadline.root_watch import Watch
 from timeweave.protocol.agree.messages import Absence, Status
-from timeweave.protocol.agree.watch import Watch
 from timeweave.protocol.liveness.messages import Pong
 from timeweave.protocol.liveness.processes import launch_of
 from timeweave.protocol.liveness.trouble import Trouble

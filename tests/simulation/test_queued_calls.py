@@ -10,7 +10,7 @@ from tests.simulation.history import SEEDS_A_WORKLOAD, run_history
 from tests.simulation.job import Job, Version
 from tests.simulation.test_first_steps import longest_queue_s, start
 from timeweave.protocol.agree import limits
-from timeweave.protocol.agree.member import Member
+from timeweave.protocol.agree.commit.member import Member
 from timeweave.protocol.agree.messages import Status, Vote
 
 FLIGHT_S = 0.01  # between two of `start`'s hosts

@@ -18,10 +18,10 @@ from timeweave.model.membership import Departure, Member, Membership
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan
 from timeweave.protocol.advice import Steering
-from timeweave.protocol.agree import shelf
-from timeweave.protocol.agree.predecessors import Predecessors, Schedules
-from timeweave.protocol.agree.shelf import KEEP_S
-from timeweave.protocol.agree.versions import DIRECT_KEY, Versions
+from timeweave.protocol.agree.versions import slice_cache
+from timeweave.protocol.agree.versions.choice import DIRECT_KEY, Versions
+from timeweave.protocol.agree.versions.predecessors import Predecessors, Schedules
+from timeweave.protocol.agree.versions.slice_cache import KEEP_S
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.exchange.trimmed import trim, trimmed_name
 from timeweave.remote.messages import Assignment
@@ -184,7 +184,7 @@ def test_survivors_never_run_a_part_that_fails_its_check(monkeypatch, problem):
     old = has_stepped(on_a_star())
     roster = Roster(changed(old.membership, members=old.membership.members[:-1]), "h0")
     site, name = old.hosts[0].node.site, trimmed_name("old", roster)
-    monkeypatch.setattr(shelf, "trim", damaged)
+    monkeypatch.setattr(slice_cache, "trim", damaged)
     with pytest.raises(InvalidSchedule, match=problem):
         old.hosts[0].node.services.shelf.adapt(roster, name)
     assert name not in site.slices

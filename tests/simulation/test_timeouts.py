@@ -14,7 +14,7 @@ from tests.simulation.test_promises import finish, star, start
 from tests.simulation.timed import FAULT_S, TimedJob, freeze_host, run_timed
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan
-from timeweave.protocol.agree.callers import Timeouts
+from timeweave.protocol.agree.commit.callers import Timeouts
 
 
 def planned_for(planned_s: float, steps: int = 1) -> Job:

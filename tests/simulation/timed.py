@@ -19,9 +19,9 @@ from tests.simulation.test_deadlines import cut_off, drop_large_packets, freeze_
 from tests.simulation.test_promises import star
 from timeweave.agent import ipc
 from timeweave.agent.door import PAUSED_ROOT_S, RECOVERY_S, ROOT_WAIT_S
-from timeweave.client.channel import TICK_S
-from timeweave.client.deadline import Deadline
-from timeweave.client.resuming import RESUME_S
+from timeweave.client.session.channel import TICK_S
+from timeweave.client.session.deadline import Deadline
+from timeweave.client.session.resuming import RESUME_S
 from timeweave.model.cause import Cause
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan

@@ -10,7 +10,8 @@ import torch.distributed as dist
 from torch.distributed._functional_collectives import allow_inflight_collective_as_graph_input_ctx
 from torch.testing._internal.two_tensor import TwoTensor
 
-from timeweave.client.torch import experts, probes
+from timeweave.client.torch import experts
+from timeweave.client.torch.backend import probes
 
 dist.init_process_group("timeweave", timeout=timedelta(minutes=2))
 rank, size = dist.get_rank(), dist.get_world_size()

@@ -19,13 +19,13 @@ from torch.distributed import _functional_collectives as functional
 from torch.distributed.device_mesh import init_device_mesh
 
 from timeweave import CollectiveError, connect
-from timeweave.client import stuck
-from timeweave.client.torch import alarms
+from timeweave.client.session import deadlocks
+from timeweave.client.torch.backend import alarms
 
 RANK, FOLDER = int(os.environ["RANK"]), Path(sys.argv[2])
 MINUTE = timedelta(minutes=1)
 alarms.GRACE_S = 2.0
-stuck.STUCK_S, stuck.STUCK_EVERY_S, stuck.AGAIN_S = 0.5, 0.9, 1.5
+deadlocks.STUCK_S, deadlocks.STUCK_EVERY_S, deadlocks.AGAIN_S = 0.5, 0.9, 1.5
 
 
 def meet(name, ranks):

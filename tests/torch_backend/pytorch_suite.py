@@ -33,7 +33,7 @@ import torch.distributed as dist  # noqa: E402
 from torch.testing._internal.common_distributed import TEST_SKIPS  # noqa: E402
 from torch.testing._internal.distributed import distributed_test as suite  # noqa: E402
 
-import timeweave.client.torch.creation  # noqa: E402, F401
+import timeweave.client.torch.backend.creation  # noqa: E402, F401
 
 suite.PROFILING_SUPPORTED_BACKENDS.append("timeweave")
 suite.SEND_RECV_PROFILING_SUPPORTED_BACKENDS.append("timeweave")

@@ -33,7 +33,7 @@ class Garbage:
 @pytest.fixture
 def in_next_start(monkeypatch):
     """`in_next_start(action)` runs it as the next call starts, on whichever thread."""
-    from timeweave.client.torch.collectives import Collectives
+    from timeweave.client.torch.backend.collectives import Collectives
 
     start = Collectives.all_to_all_single
 
@@ -73,7 +73,7 @@ def test_a_collection_that_falls_due_in_a_call_comes_after_it(agent, group, in_n
 def test_a_wait_inside_a_call_never_breaks_the_group(
     agent, group, in_next_start, monkeypatch, ends
 ):
-    from timeweave.client.torch import entering
+    from timeweave.client.torch.ordering import entering
 
     monkeypatch.setattr(entering, "NESTED_WAIT_S", 30 if ends else 0.1)
     monkeypatch.setattr(entering._thread, "gave_up_s", -math.inf)

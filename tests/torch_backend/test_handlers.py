@@ -10,8 +10,8 @@ from tests.client.test_watchdogs import Bark, bark  # noqa: F401
 from tests.torch_backend import test_queued
 from tests.torch_backend.test_in_flight import agent, direct, filled, group, other_agent  # noqa: F401
 from tests.torch_backend.test_queued import other  # noqa: F401
-from timeweave.client import memory
-from timeweave.client.deadline import Deadline
+from timeweave.client.buffers import memory
+from timeweave.client.session.deadline import Deadline
 
 torch = pytest.importorskip("torch")
 
@@ -43,7 +43,7 @@ def at_each_new_line(action):
 def test_another_groups_threads_need_no_lock_that_a_call_holds(
     agent, group, other_agent, other, monkeypatch, profiled
 ):
-    from timeweave.client.torch.operands import Operands
+    from timeweave.client.torch.ordering.operands import Operands
 
     monkeypatch.setattr(memory, "INDEX_WAIT_S", 0.01)
     # A scripted agent sends no beats, and on busy cores the first call stays open for over 20 s.
@@ -85,8 +85,8 @@ def test_another_groups_threads_need_no_lock_that_a_call_holds(
 
 @pytest.mark.parametrize("place", ["all_to_all_single", "wait"])
 def test_a_watchdogs_error_keeps_its_type(agent, group, bark, place, monkeypatch):
-    from timeweave.client.pending import Pending
-    from timeweave.client.torch.collectives import Collectives
+    from timeweave.client.session.pending import Pending
+    from timeweave.client.torch.backend.collectives import Collectives
 
     with monkeypatch.context() as patch, pytest.raises(Bark):
         patch.setattr(Pending if place == "wait" else Collectives, place, bark)

@@ -40,8 +40,8 @@ def other_agent(tmp_path):
 
 
 def process_group(agent):
-    from timeweave.client.torch.process_group import TimeweaveProcessGroup
-    from timeweave.client.torch.runner import Runner
+    from timeweave.client.torch.backend.process_group import TimeweaveProcessGroup
+    from timeweave.client.torch.backend.runner import Runner
 
     runner = Runner(agent.group, [0, 1], [0, 1], MINUTE)
     group = TimeweaveProcessGroup(runner, torch.distributed.HashStore())

@@ -41,7 +41,7 @@ def test_only_some_ranks_pass_split_sizes(bed, tmp_path):
 # Rank 1 joins the all-reduce, behind which rank 0's messages wait, only when it is told to.
 MANY_QUEUED = """
 import os, time, torch, torch.distributed as dist
-from timeweave.client.torch import probes
+from timeweave.client.torch.backend import probes
 dist.init_process_group("timeweave")
 probes.PATIENCE_S, rows, go = 0, torch.ones(600, 2), torch.ones(1)
 if dist.get_rank() == 0:

@@ -14,7 +14,7 @@ pytestmark = test_queued.pytestmark
 
 
 def test_calls_on_separate_rows_are_not_compared(group, monkeypatch):
-    from timeweave.client.torch.operands import Operands
+    from timeweave.client.torch.ordering.operands import Operands
 
     stock, compared = Operands.clashes, []
     monkeypatch.setattr(Operands, "clashes", lambda *two: compared.append(0) or stock(*two))
@@ -26,9 +26,9 @@ def test_calls_on_separate_rows_are_not_compared(group, monkeypatch):
 
 @pytest.mark.parametrize("seed", range(5))
 def test_every_clash_is_found(group, seed):
-    from timeweave.client.torch.operands import Operands
-    from timeweave.client.torch.order import admit
-    from timeweave.client.torch.work import Work
+    from timeweave.client.torch.ordering.operands import Operands
+    from timeweave.client.torch.ordering.order import admit
+    from timeweave.client.torch.ordering.work import Work
 
     def views():
         starts = (draws.randrange(len(memory)) for _ in range(draws.randint(0, 2)))

@@ -174,8 +174,8 @@ def test_a_failed_calls_output_is_marked_though_another_reads_it(agent, group, o
 
 
 def test_a_chained_error_keeps_its_global_ranks(agent, group, other_agent):
-    from timeweave.client.torch.process_group import TimeweaveProcessGroup
-    from timeweave.client.torch.runner import Runner
+    from timeweave.client.torch.backend.process_group import TimeweaveProcessGroup
+    from timeweave.client.torch.backend.runner import Runner
 
     other = TimeweaveProcessGroup(Runner(other_agent.group, [0, 1], [0, 2], MINUTE), None)
     work = direct(group, tensor := filled(0), filled(1))
@@ -295,7 +295,7 @@ def test_a_longer_timeout_survives_the_end_of_another(agent, group, monkeypatch,
 @pytest.fixture
 def in_handler(monkeypatch):
     """`in_handler(action)` runs it in a signal's handler, in the middle of the next call."""
-    from timeweave.client.torch.collectives import Collectives
+    from timeweave.client.torch.backend.collectives import Collectives
 
     before, start = signal.getsignal(signal.SIGUSR1), Collectives.all_to_all_single
 

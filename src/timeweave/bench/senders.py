@@ -18,7 +18,7 @@ from timeweave.bench.baselines import mpi_library
 from timeweave.bench.messages import Spec
 from timeweave.bench.payload import Payload
 from timeweave.client.group import Group
-from timeweave.client.pending import Receipt, joined
+from timeweave.client.session.pending import Receipt, joined
 from timeweave.errors import TimeweaveError
 from timeweave.machine import peak_private_bytes
 

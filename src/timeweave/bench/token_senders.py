@@ -13,7 +13,7 @@ from timeweave.bench.senders import Outcome, TimeweaveSender, saving_of
 from timeweave.bench.tokens import TokenPayload
 from timeweave.client.experts.rows import sum_type
 from timeweave.client.group import Group
-from timeweave.client.pending import Receipt
+from timeweave.client.session.pending import Receipt
 from timeweave.errors import CollectiveError
 
 

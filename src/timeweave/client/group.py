@@ -23,31 +23,31 @@ import numpy as np
 import numpy.typing as npt
 
 from timeweave.agent import ipc
-from timeweave.client.agent_socket import AgentSocket
-from timeweave.client.arguments import Arrays, dtype_name, read_rank
-from timeweave.client.bell import Shielded
-from timeweave.client.calls import Calls
-from timeweave.client.channel import Channel
-from timeweave.client.counting import Meant
-from timeweave.client.descendants import Descendant
-from timeweave.client.doubt import last_unwritten
-from timeweave.client.entry import tries_from_entry
-from timeweave.client.environment import Identity, identify, read_timeout
-from timeweave.client.errors_met import ErrorsMet
+from timeweave.client.buffers.arguments import Arrays, dtype_name, read_rank
+from timeweave.client.buffers.hazards import Hazards, own_calls
+from timeweave.client.buffers.memory import allocate
+from timeweave.client.collectives.calls import Calls
 from timeweave.client.experts.calls import TokenCalls
 from timeweave.client.experts.handle import Handle
 from timeweave.client.experts.starting import Starts
-from timeweave.client.family import Family
-from timeweave.client.hazards import Hazards, own_calls
-from timeweave.client.joining import Admission, Joiner, Seat
-from timeweave.client.ledger import Ledger
-from timeweave.client.memory import allocate
-from timeweave.client.nesting import is_from_a_call
-from timeweave.client.pairs import Pairs
-from timeweave.client.pending import Receipt
+from timeweave.client.messages.pairs import Pairs
+from timeweave.client.messages.transfer import Transfer
 from timeweave.client.reformed import Reformed, Removed
-from timeweave.client.standstill import called_steps
-from timeweave.client.transfer import Transfer
+from timeweave.client.session.agent_socket import AgentSocket
+from timeweave.client.session.bell import Shielded
+from timeweave.client.session.channel import Channel
+from timeweave.client.session.counting import Meant
+from timeweave.client.session.doubt import last_unwritten
+from timeweave.client.session.entry import tries_from_entry
+from timeweave.client.session.environment import Identity, identify, read_timeout
+from timeweave.client.session.errors_met import ErrorsMet
+from timeweave.client.session.joining import Admission, Joiner, Seat
+from timeweave.client.session.ledger import Ledger
+from timeweave.client.session.nesting import is_from_a_call
+from timeweave.client.session.pending import Receipt
+from timeweave.client.subgroups.descendants import Descendant
+from timeweave.client.subgroups.family import Family
+from timeweave.client.subgroups.standstill import called_steps
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 from timeweave.model.cause import Cause
 from timeweave.model.membership import (

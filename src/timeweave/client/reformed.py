@@ -5,7 +5,7 @@ from __future__ import annotations
 from dataclasses import dataclass, field
 from typing import Any, NoReturn
 
-from timeweave.client.transfer import Unreceived
+from timeweave.client.messages.transfer import Unreceived
 from timeweave.errors import InputError, UnwrittenResult
 
 

@@ -9,10 +9,10 @@ import logging
 import numpy as np
 
 from timeweave.control.descriptions import Descriptions
-from timeweave.control.groups.rendezvous import Rendezvous
+from timeweave.control.groups.membership.rendezvous import Rendezvous
+from timeweave.control.groups.metrics.surveys import Surveys
+from timeweave.control.groups.metrics.telemetry import Telemetry
 from timeweave.control.groups.running import Groups
-from timeweave.control.groups.surveys import Surveys
-from timeweave.control.groups.telemetry import Telemetry
 from timeweave.control.planning.choices import Choices
 from timeweave.control.planning.jobs import Jobs
 from timeweave.control.planning.loop import Planning

@@ -18,10 +18,11 @@ from timeweave.model.membership import Departure, Membership
 from timeweave.protocol import datagrams
 from timeweave.protocol.advice import Message as SteerMessage
 from timeweave.protocol.agree import limits
-from timeweave.protocol.agree.alarms import Alarm, Alarms
-from timeweave.protocol.agree.callers import Timeouts
-from timeweave.protocol.agree.clocks import Clocks
+from timeweave.protocol.agree.commit.callers import Timeouts
 from timeweave.protocol.agree.context import Services
+from timeweave.protocol.agree.deadline.alarms import Alarm, Alarms
+from timeweave.protocol.agree.deadline.clocks import Clocks
+from timeweave.protocol.agree.deadline.unmade_routes import Unmade
 from timeweave.protocol.agree.group import Group
 from timeweave.protocol.agree.messages import (
     Absence,
@@ -31,8 +32,7 @@ from timeweave.protocol.agree.messages import (
     Summons,
     Verdict,
 )
-from timeweave.protocol.agree.shelf import Shelf
-from timeweave.protocol.agree.unmade import Unmade
+from timeweave.protocol.agree.versions.slice_cache import Shelf
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.datagrams import Assembly, Piece
 from timeweave.protocol.fabric import Fabric, Way

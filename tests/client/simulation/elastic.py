@@ -17,7 +17,7 @@ from tests.client.simulation import story
 from tests.client.simulation.cluster import Cluster, Freezable, simulated
 from tests.client.simulation.job import ARRIVAL_TIMEOUT_S, Job
 from tests.simulation.job import require
-from timeweave.client import recovery
+from timeweave.client.elastic import recovery
 
 HOSTS = 5
 STEP_S = 0.3

@@ -12,7 +12,7 @@ from random import Random
 from tests.client.simulation import story
 from tests.client.simulation.sharded import sharded, strike
 from tests.simulation.job import require
-from timeweave.client.shards import choose_wards
+from timeweave.client.elastic.shards import choose_wards
 
 DEADLY = "kill", "kill", "exit"
 PASSING = "freeze", "freeze", "unplug", "crash", "drain", "drain"

@@ -2,9 +2,9 @@
 
 from math import inf
 
-from timeweave.client import standstill
-from timeweave.control.groups import generations
-from timeweave.control.groups.presence import Sightings
+from timeweave.client.subgroups import standstill
+from timeweave.control.groups.liveness.presence import Sightings
+from timeweave.control.groups.membership import generations
 
 
 def planting(owner, name, replacement):

@@ -20,7 +20,7 @@ from tests.client.simulation import story
 from tests.client.simulation.cluster import Cluster, Freezable, simulated
 from tests.client.simulation.job import ARRIVAL_TIMEOUT_S, Job
 from tests.simulation.job import require
-from timeweave.client import shards
+from timeweave.client.elastic import shards
 from timeweave.model.topology import Host, Link, Switch, Topology
 
 STEP_S = 0.3

@@ -9,8 +9,8 @@ from tests.client.simulation.test_run import Launch
 from tests.open_bugs import still_open
 from tests.simulation.job import require
 from timeweave import CollectiveError, JobEnded, State
-from timeweave.client.lookout import TELL_EVERY
-from timeweave.control.groups.history import Doubt
+from timeweave.client.elastic.newcomers import TELL_EVERY
+from timeweave.control.groups.membership.history import Doubt
 
 
 def lose_the_controllers(cluster, for_s: float) -> None:

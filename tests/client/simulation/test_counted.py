@@ -10,7 +10,7 @@ from tests.client.simulation import counted
 from tests.client.simulation.programs import staged
 from timeweave import CollectiveError, OutcomeUnknown, UnwrittenResult
 from timeweave.agent import clients
-from timeweave.client import errors_met
+from timeweave.client.session import errors_met
 
 
 def run(work, monkeypatch):

@@ -13,8 +13,8 @@ from tests.client.simulation.sharded import sharded, strike
 from tests.client.simulation.test_run import Launch, add_up, between_parts, parts
 from tests.client.simulation.test_spares import ends_of
 from timeweave import CollectiveError, State, StateError
-from timeweave.client.shards import choose_wards
-from timeweave.client.state import Part
+from timeweave.client.elastic.shards import choose_wards
+from timeweave.client.elastic.state import Part
 
 # In these jobs h0 and h1 keep each other's copies, and so do h2 and h3.
 

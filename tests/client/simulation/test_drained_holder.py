@@ -3,7 +3,7 @@
 import pytest
 
 from tests.client.simulation.sharded import sharded, strike
-from timeweave.control.groups.rendezvous import RIVAL_LIFE_S
+from timeweave.control.groups.membership.rendezvous import RIVAL_LIFE_S
 
 KINDS = pytest.mark.parametrize("parts", [(), ("own",)], ids=["replicated", "sharded"])
 

@@ -9,7 +9,10 @@ from tests.client.simulation import elastic
 from tests.client.simulation.elastic import training
 from tests.client.simulation.planting import nothing, planting
 from tests.simulation.job import Violation, require
-from timeweave.client import calls, group, joining, ledger, loop, recovery
+from timeweave.client import group
+from timeweave.client.collectives import calls
+from timeweave.client.elastic import loop, recovery
+from timeweave.client.session import joining, ledger
 from timeweave.model.custody import Number
 
 TRIES = 25  # a crash falls between two ranks' returns only now and then
@@ -60,7 +63,7 @@ def a_rank_is_left_out_with_a_step_that_counts():
 
 def a_rank_returns_after_many_reforms():
     with training() as job, pytest.MonkeyPatch.context() as patch:
-        patch.setattr("timeweave.control.groups.generations.REMEMBERED_GENERATIONS", 3)
+        patch.setattr("timeweave.control.groups.membership.generations.REMEMBERED_GENERATIONS", 3)
         for _ in range(TRIES // 2):
             crash_a_host_that_is_behind(job, away_s=6)
             reform_while_one_is_away(job, times=4)

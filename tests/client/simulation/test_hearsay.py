@@ -245,7 +245,7 @@ def test_a_rank_that_ends_abruptly_after_an_error_passes_on_the_lost_host():
 
 @pytest.mark.parametrize("kind", ["left", "dead", "silent"])
 def test_an_exit_passes_the_lost_host_on_to_groups_made_as_pytorch_makes_them(kind):
-    collectives = pytest.importorskip("timeweave.client.torch.collectives")
+    collectives = pytest.importorskip("timeweave.client.torch.backend.collectives")
 
     def work(group):
         pairs = [collectives.subgroup_apart(group, [0, peer], "pair") for peer in (2, 1)]

@@ -8,7 +8,7 @@ from tests.client.simulation.sharded import Holder, Sharded, sharded, strike
 from tests.open_bugs import still_open
 from tests.simulation.job import require
 from timeweave import CollectiveError, StateError
-from timeweave.client.rejoining import Rejoining
+from timeweave.client.session.rejoining import Rejoining
 from timeweave.protocol.agree import limits
 from timeweave.remote.rendezvous import POLL_S
 

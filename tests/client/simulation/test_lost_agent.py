@@ -9,7 +9,7 @@ import pytest
 
 from tests.client.simulation.programs import Program, staged
 from timeweave import CollectiveError
-from timeweave.client.bell import Bell
+from timeweave.client.session.bell import Bell
 
 
 def test_a_subgroup_that_cannot_be_made_does_not_count_as_a_call_that_returned():

@@ -14,8 +14,9 @@ from tests.client.simulation.planting import nothing, planting
 from tests.client.simulation.programs import staged
 from tests.simulation.job import Violation, require
 from timeweave import CollectiveError
-from timeweave.client import errors_met, pairs, route
-from timeweave.control.groups import generations, muster, verdicts
+from timeweave.client.messages import pairs, route
+from timeweave.client.session import errors_met
+from timeweave.control.groups.membership import generations, reachability, verdicts
 from timeweave.remote.rendezvous import Message
 
 PROMISE_S = 30
@@ -231,7 +232,7 @@ def _nothing_is_blamed_or_tested(monkeypatch):
 
 
 untold = planting(Node, "end_messages", nothing)
-untested = planting(muster.Muster, "contacts", lambda *_: muster.Contacts())
+untested = planting(reachability.Muster, "contacts", lambda *_: reachability.Contacts())
 BUGS = {
     agents_crash_under_streams: _any_commit_settles,
     senders_also_have_a_receive_open: _first_failure_counts,

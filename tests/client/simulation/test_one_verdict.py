@@ -10,8 +10,8 @@ from tests.client.simulation.programs import staged
 from tests.simulation.job import require
 from timeweave import CollectiveError, OutcomeUnknown
 from timeweave.agent import clients
-from timeweave.client import joining
-from timeweave.control.groups import archive
+from timeweave.client.session import joining
+from timeweave.control.groups.membership import archive
 from timeweave.control.storage.store import Entry
 from timeweave.errors import Unavailable
 

@@ -20,16 +20,11 @@ from tests.client.simulation.programs import Program, staged
 from tests.simulation.job import Violation, require
 from timeweave import CollectiveError, OutcomeUnknown, connect
 from timeweave.agent import presence
-from timeweave.client import (
-    agent_socket,
-    channel,
-    errors_met,
-    group,
-    joining,
-    offspring,
-    resuming,
-)
-from timeweave.control.groups import archive, attendance, deaths, endings, generations, rendezvous
+from timeweave.client import group
+from timeweave.client.session import agent_socket, channel, errors_met, joining, resuming
+from timeweave.client.subgroups import offspring
+from timeweave.control.groups.liveness import attendance, deaths
+from timeweave.control.groups.membership import archive, generations, rendezvous, subgroup_steps
 from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import Holding
 
@@ -604,7 +599,9 @@ def new_agents_for_all(self, resumed, _):
 
 BUGS = {
     a_subgroups_call_raises_and_its_parent_reforms: errors_elsewhere_are_ignored,
-    a_subgroups_step_is_in_doubt_and_its_parent_reforms: planting(endings, "sure_step", nothing),
+    a_subgroups_step_is_in_doubt_and_its_parent_reforms: planting(
+        subgroup_steps, "sure_step", nothing
+    ),
     a_call_from_before_the_reform_raises: errors_elsewhere_are_ignored,
     an_old_subgroups_call_has_failed_unseen: planting(
         group.Group, "_forget_failures", only_own_failures_are_forgotten

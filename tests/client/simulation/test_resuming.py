@@ -10,7 +10,7 @@ from tests.client.simulation.programs import staged
 from tests.simulation.job import require
 from timeweave import CollectiveError
 from timeweave.agent import clients
-from timeweave.client import channel, turns
+from timeweave.client.session import channel, turns
 
 
 @pytest.mark.parametrize("host", ["h0", "h1", "h2", "h3"])

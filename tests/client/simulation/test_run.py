@@ -9,7 +9,7 @@ import timeweave
 from tests.client.simulation.programs import Script, keywords, staged
 from timeweave import CollectiveError, InputError, JobEnded, State, StateError
 from timeweave.agent import clients
-from timeweave.client import loop, recovery, state
+from timeweave.client.elastic import loop, recovery, state
 
 STEP_S = 0.5
 

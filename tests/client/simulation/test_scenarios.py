@@ -21,20 +21,14 @@ from tests.client.simulation.planting import (
 from tests.client.simulation.story import run_story
 from tests.simulation.job import Violation, require
 from timeweave.agent import clients, door, presence
-from timeweave.client import (
-    agent_socket,
-    bell,
-    channel,
-    group,
-    joining,
-    ledger,
-    offspring,
-    pairs,
-    resuming,
-)
-from timeweave.control.groups import attendance, deaths, generations, rendezvous
-from timeweave.control.groups.presence import Sightings
-from timeweave.control.groups.vigil import Vigil
+from timeweave.client import group
+from timeweave.client.messages import pairs
+from timeweave.client.session import agent_socket, bell, channel, joining, ledger, resuming
+from timeweave.client.subgroups import offspring
+from timeweave.control.groups.liveness import attendance, deaths
+from timeweave.control.groups.liveness.presence import Sightings
+from timeweave.control.groups.membership import generations, rendezvous
+from timeweave.control.groups.membership.resumption_watch import Vigil
 from timeweave.remote.rendezvous import PresenceAnswer
 
 LATE_S = 100
@@ -393,7 +387,7 @@ def _renumber(monkeypatch):
 
     monkeypatch.setattr(generations, "_next", next_generation)
     monkeypatch.setattr(
-        "timeweave.client.joining.Seat.resume_in",
+        "timeweave.client.session.joining.Seat.resume_in",
         lambda seat, answer: setattr(seat, "membership", answer.membership),
     )
 

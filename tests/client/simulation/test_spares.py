@@ -10,7 +10,7 @@ from tests.client.simulation.programs import Script, keywords, staged
 from tests.client.simulation.sharded import sharded, strike
 from tests.simulation.job import Violation, require
 from timeweave import CollectiveError, InputError, JobEnded, State, StateError
-from timeweave.client import loop, shards
+from timeweave.client.elastic import loop, shards
 from timeweave.protocol.agree import limits
 
 

@@ -4,7 +4,7 @@ import pytest
 
 from tests.client.simulation.programs import staged
 from tests.client.simulation.test_programs import fails
-from timeweave.client import channel
+from timeweave.client.session import channel
 
 SOON_S = 10  # an election and the graces, and half of the wait for a host that is only silent
 

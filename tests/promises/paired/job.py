@@ -21,7 +21,7 @@ from xxhash import xxh3_64_intdigest
 
 import timeweave
 from tests.recovery.scene import Rank
-from timeweave.client import loop
+from timeweave.client.elastic import loop
 
 SHARD_WORDS, SENT_WORDS, CHECKPOINT_EVERY = 1 << 12, 1 << 14, 50
 

@@ -7,7 +7,7 @@
  */
 #include "common.h"
 
-#include "../../client/native/feeder.c"
+#include "../../client/buffers/native/feeder.c"
 
 #include <poll.h>
 

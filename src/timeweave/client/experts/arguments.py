@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from xxhash import xxh3_64_hexdigest
 
-from timeweave.client.arguments import dtype_name, per_rank
+from timeweave.client.buffers.arguments import dtype_name, per_rank
 from timeweave.errors import InputError
 from timeweave.model.documents import require
 from timeweave.model.experts import MAX_EXPERTS, MAX_TOP_K

@@ -15,19 +15,19 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from timeweave.client.arguments import check_reduction
-from timeweave.client.calls import Calls
-from timeweave.client.copying import Copy
+from timeweave.client.buffers.arguments import check_reduction
+from timeweave.client.buffers.copying import Copy
+from timeweave.client.buffers.memory import locate
+from timeweave.client.collectives.calls import Calls
+from timeweave.client.collectives.programs import Compiler, TermStep, TokenStep, sum_order
 from timeweave.client.experts import arguments
 from timeweave.client.experts.arguments import describe
 from timeweave.client.experts.handle import Handle
 from timeweave.client.experts.leases import Leases
 from timeweave.client.experts.routing import Request, Router
 from timeweave.client.experts.rows import Grouping, Packing, as_rows, contribute, sum_type
-from timeweave.client.memory import locate
-from timeweave.client.pending import Pending, Receipt, joined
-from timeweave.client.programs import Compiler, TermStep, TokenStep, sum_order
-from timeweave.client.route import without_reform
+from timeweave.client.messages.route import without_reform
+from timeweave.client.session.pending import Pending, Receipt, joined
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 from timeweave.model.documents import require
 from timeweave.model.routing import MAX_ROW_BYTES, ROUTED_AT, TokenKind

@@ -11,7 +11,7 @@ import numpy as np
 
 from timeweave.client.experts.arguments import Placement
 from timeweave.client.experts.rows import Grouping, Terms, reordered
-from timeweave.client.pending import Receipt
+from timeweave.client.session.pending import Receipt
 from timeweave.model.routing import Routing
 
 

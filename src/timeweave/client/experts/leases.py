@@ -6,8 +6,8 @@ import weakref
 
 import numpy as np
 
-from timeweave.client.memory import allocate, is_shared
-from timeweave.client.spares import Spares
+from timeweave.client.buffers.memory import allocate, is_shared
+from timeweave.client.buffers.pool import Spares
 
 MOST_SPARE = 8
 ALIGNMENT_BYTES = 64

@@ -17,9 +17,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from timeweave.client.collectives.programs import Compiler
 from timeweave.client.experts.arguments import Placement
-from timeweave.client.pending import Receipt
-from timeweave.client.programs import Compiler
+from timeweave.client.session.pending import Receipt
 from timeweave.model.documents import require
 from timeweave.model.routing import MAX_TOKENS, NO_TOKEN, TARGET, Routing, busiest_host, record_type
 

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from timeweave.client.arguments import dtype_name
+from timeweave.client.buffers.arguments import dtype_name
 from timeweave.protocol.sums import StandardFloats
 from timeweave.pump.library import native
 from timeweave.pump.tables import TYPES

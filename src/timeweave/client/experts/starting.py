@@ -17,10 +17,9 @@ from typing import Any, Concatenate, ParamSpec, Self
 
 import numpy as np
 
-from timeweave.client.arguments import Arrays
-from timeweave.client.calls import Calls
-from timeweave.client.channel import Channel
-from timeweave.client.entry import tries_from_entry
+from timeweave.client.buffers.arguments import Arrays
+from timeweave.client.collectives.calls import Calls
+from timeweave.client.collectives.programs import Compiler
 from timeweave.client.experts.calls import (
     Outcome,
     Steps,
@@ -30,8 +29,9 @@ from timeweave.client.experts.calls import (
     start_step,
 )
 from timeweave.client.experts.handle import Handle
-from timeweave.client.pending import Pending, Receipt
-from timeweave.client.programs import Compiler
+from timeweave.client.session.channel import Channel
+from timeweave.client.session.entry import tries_from_entry
+from timeweave.client.session.pending import Pending, Receipt
 from timeweave.errors import CollectiveError, InputError
 from timeweave.signals import is_handlers
 

@@ -53,7 +53,7 @@ def register() -> None:
         create = partial(_refuse, f"needs PyTorch {OLDEST[0]}.{OLDEST[1]} or later")
     else:
         try:
-            from timeweave.client.torch import exiting, hooks
+            from timeweave.client.torch.interop import exiting, hooks
 
             hooks.install()
             atexit.register(exiting.at_exit)  # this early, so it runs after the program's own
@@ -65,7 +65,7 @@ def register() -> None:
 
 
 def _create(options: Any, backend_options: Any) -> Any:
-    from timeweave.client.torch.creation import create
+    from timeweave.client.torch.backend.creation import create
 
     # PyTorch passes neither the device that it is setting up, nor the rest of the device string.
     return create(options, sys._getframe(1).f_locals)

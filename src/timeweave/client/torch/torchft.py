@@ -7,8 +7,8 @@ from datetime import timedelta
 import torch.distributed as dist
 from torchft.process_group import ProcessGroupWrapper
 
-from timeweave.client.torch.launching import launch
-from timeweave.client.torch.process_group import TimeweaveProcessGroup
+from timeweave.client.torch.backend.launching import launch
+from timeweave.client.torch.backend.process_group import TimeweaveProcessGroup
 from timeweave.model.membership import SILENCE_S
 
 

@@ -8,7 +8,7 @@ from functools import lru_cache
 
 import zstandard
 
-from timeweave.control.groups.requests import read_join
+from timeweave.control.groups.membership.requests import read_join
 from timeweave.control.leader import Leader
 from timeweave.errors import TimeweaveError
 from timeweave.remote.connection import refusal_of

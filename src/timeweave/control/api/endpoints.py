@@ -14,7 +14,7 @@ from aiohttp import web
 
 from timeweave.control.api.agents import hear_heartbeat, watch
 from timeweave.control.api.why import explain
-from timeweave.control.groups.telemetry import MAX_UPLOAD_BYTES
+from timeweave.control.groups.metrics.telemetry import MAX_UPLOAD_BYTES
 from timeweave.control.leader import Leader
 from timeweave.control.planning.jobs import subject_of
 from timeweave.control.state.changes import Change

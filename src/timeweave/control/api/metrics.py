@@ -17,7 +17,7 @@ from prometheus_client.core import (
 )
 from prometheus_client.registry import Collector, CollectorRegistry
 
-from timeweave.control.groups.totals import Totals
+from timeweave.control.groups.metrics.totals import Totals
 from timeweave.model.topology import Topology
 from timeweave.remote.admin import Health, Status
 from timeweave.remote.telemetry import Counters

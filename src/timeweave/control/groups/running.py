@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from cachetools import LRUCache
 from msgspec.structs import replace
 
-from timeweave.control.groups.generations import GRACE_S
+from timeweave.control.groups.membership.generations import GRACE_S
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import SILENT_AFTER_S, ClusterState
 from timeweave.control.state.records import Demand, Group

@@ -8,10 +8,10 @@ from functools import cached_property, partial
 from typing import Any, NamedTuple
 
 from timeweave.protocol.agree import limits
-from timeweave.protocol.agree.carried import Carried
+from timeweave.protocol.agree.commit.votes import witness_count
+from timeweave.protocol.agree.deadline.carried import Carried
 from timeweave.protocol.agree.messages import Summons
-from timeweave.protocol.agree.shelf import Shelf
-from timeweave.protocol.agree.votes import witness_count
+from timeweave.protocol.agree.versions.slice_cache import Shelf
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness.peers import Peers

@@ -13,9 +13,10 @@ import msgspec
 
 from timeweave.model.cause import Cause
 from timeweave.model.membership import Departure
-from timeweave.protocol.agree.callers import Timeouts, tell
+from timeweave.protocol.agree.commit.callers import Timeouts, tell
+from timeweave.protocol.agree.commit.member import Member, State
+from timeweave.protocol.agree.commit.root import Phase, Root
 from timeweave.protocol.agree.context import Context, Services
-from timeweave.protocol.agree.member import Member, State
 from timeweave.protocol.agree.messages import (
     Absence,
     Confirmation,
@@ -32,9 +33,8 @@ from timeweave.protocol.agree.messages import (
     Verdict,
     Vote,
 )
-from timeweave.protocol.agree.readiness import Readiness
-from timeweave.protocol.agree.root import Phase, Root
-from timeweave.protocol.agree.versions import DIRECT_KEY, bequest
+from timeweave.protocol.agree.versions.choice import DIRECT_KEY, bequest
+from timeweave.protocol.agree.versions.readiness import Readiness
 from timeweave.protocol.calls import RankCall, Roster
 from timeweave.protocol.exchange.direct import origin
 from timeweave.protocol.fabric import Way

@@ -7,8 +7,8 @@ from collections.abc import Collection, Iterable
 from msgspec.structs import replace
 
 from timeweave.model.membership import Membership
+from timeweave.protocol.agree.commit.member import State
 from timeweave.protocol.agree.group import Group
-from timeweave.protocol.agree.member import State
 from timeweave.remote.telemetry import OpenCall
 
 WAITED_S = 1.0  # at least

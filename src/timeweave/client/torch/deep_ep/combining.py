@@ -11,12 +11,12 @@ import torch
 from torch import Tensor
 
 from timeweave.client.experts.rows import sum_type
+from timeweave.client.torch.backend.runner import Runner
+from timeweave.client.torch.backend.tensors import view
 from timeweave.client.torch.deep_ep.events import EventOverlap
 from timeweave.client.torch.deep_ep.exchange import EPHandle, Mode, make, route_of, values_of
 from timeweave.client.torch.experts import sending
 from timeweave.client.torch.experts.sending import Call, check_tensors
-from timeweave.client.torch.runner import Runner
-from timeweave.client.torch.tensors import view
 from timeweave.errors import InputError
 from timeweave.protocol.sums import StandardFloats
 

@@ -5,8 +5,8 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any, Self
 
-from timeweave.client.torch.runner import Runner
-from timeweave.client.torch.work import Work
+from timeweave.client.torch.backend.runner import Runner
+from timeweave.client.torch.ordering.work import Work
 
 
 class EventHandle:

@@ -18,13 +18,13 @@ from torch import Tensor
 
 from timeweave.client.experts.arguments import read_alignment, read_ids, read_placement
 from timeweave.client.experts.handle import Handle
+from timeweave.client.torch.backend.runner import Runner
+from timeweave.client.torch.backend.tensors import view
 from timeweave.client.torch.deep_ep.events import EventHandle, EventOverlap
 from timeweave.client.torch.deep_ep.unbuilt import without
 from timeweave.client.torch.experts import sending
 from timeweave.client.torch.experts.sending import Call, Received, Routing, Started, check_tensors
-from timeweave.client.torch.order import wait_until_written
-from timeweave.client.torch.runner import Runner
-from timeweave.client.torch.tensors import view
+from timeweave.client.torch.ordering.order import wait_until_written
 from timeweave.errors import InputError
 
 

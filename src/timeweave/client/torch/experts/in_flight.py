@@ -14,6 +14,7 @@ from typing import Any, Generic, TypeVar
 import torch
 from torch import Tensor
 
+from timeweave.client.torch.backend.runner import Runner
 from timeweave.client.torch.experts import gradients
 from timeweave.client.torch.experts.gradients import ANCHOR, BY_WEIGHTS, BY_X, RECORDING, new_link
 from timeweave.client.torch.experts.keys import (
@@ -33,7 +34,6 @@ from timeweave.client.torch.experts.sending import (
     combining,
     dispatching,
 )
-from timeweave.client.torch.runner import Runner
 
 T = TypeVar("T")
 Gradients = Sequence[Tensor | None]

@@ -11,8 +11,8 @@ import torch
 from torch import Tensor
 
 from timeweave.client.experts.handle import Handle
-from timeweave.client.torch.runner import Runner
-from timeweave.client.torch.tensors import view
+from timeweave.client.torch.backend.runner import Runner
+from timeweave.client.torch.backend.tensors import view
 from timeweave.errors import InputError
 
 _numbers = itertools.count()

@@ -11,12 +11,12 @@ from torch import Tensor
 from torch._C._distributed_c10d import _resolve_process_group
 from torch.autograd import forward_ad
 
+from timeweave.client.torch.backend.tensors import view
 from timeweave.client.torch.experts import gradients
 from timeweave.client.torch.experts.gradients import BY_WEIGHTS, BY_X, forward_purpose, new_link
 from timeweave.client.torch.experts.keys import count_rows, find, make_key
 from timeweave.client.torch.experts.ordering import keep_in_order, kept, new_baton
 from timeweave.client.torch.experts.sending import Routing, combining, dispatching, run, runner_of
-from timeweave.client.torch.tensors import view
 
 custom_op = partial(torch.library.custom_op, mutates_args=(), tags=torch.Tag.flexible_layout)
 _library = torch.library.Library("timeweave", "FRAGMENT")

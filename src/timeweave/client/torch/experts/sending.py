@@ -18,12 +18,12 @@ from timeweave.client.experts.handle import Handle
 from timeweave.client.experts.rows import Grouping
 from timeweave.client.experts.starting import STEPS_IN_FLIGHT, PendingTokens
 from timeweave.client.group import Group
-from timeweave.client.torch import terms
-from timeweave.client.torch.collectives import Collectives, Part
-from timeweave.client.torch.operands import Tensors
-from timeweave.client.torch.runner import Runner
-from timeweave.client.torch.tensors import view
-from timeweave.client.torch.work import Work
+from timeweave.client.torch.backend import terms
+from timeweave.client.torch.backend.collectives import Collectives, Part
+from timeweave.client.torch.backend.runner import Runner
+from timeweave.client.torch.backend.tensors import view
+from timeweave.client.torch.ordering.operands import Tensors
+from timeweave.client.torch.ordering.work import Work
 from timeweave.errors import InputError
 
 _ASYNC = dist.BarrierOptions()

@@ -9,7 +9,7 @@ import os
 import numpy as np
 
 from timeweave.agent.mapping import Mapping
-from timeweave.client.memory import MemoryFile
+from timeweave.client.buffers.memory import MemoryFile
 from timeweave.signals import ignoring_system_errors, raise_if_handlers
 
 SLOT_BYTES = 64 << 20  # untouched pages are free; a larger input goes through the agent

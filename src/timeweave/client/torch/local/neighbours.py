@@ -15,15 +15,15 @@ from typing import Any
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
+from timeweave.client.buffers.memory import MemoryFile
+from timeweave.client.collectives.programs import sum_order
 from timeweave.client.group import Group
-from timeweave.client.memory import MemoryFile
-from timeweave.client.pending import Pending, Receipt
-from timeweave.client.programs import sum_order
+from timeweave.client.session.pending import Pending, Receipt
 from timeweave.client.torch.local import commons
 from timeweave.client.torch.local.commons import Commons, Side
 from timeweave.client.torch.local.meeting import Meeting
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
-from timeweave.protocol.agree.clocks import refusal
+from timeweave.protocol.agree.deadline.clocks import refusal
 from timeweave.protocol.sums import Summation
 
 PATIENCE_S = 0.1  # for the other ranks; then the agent waits, and sees who is late

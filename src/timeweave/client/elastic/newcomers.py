@@ -1,0 +1,79 @@
+"""How the ranks of a `run` learn, all at one step, that a process waits to join them.
+
+Rank 0 asks the controllers, off the path of the steps, and a step's commit carries its answer so
+far. While the launch has spares or lacks a rank, each commit is an all-to-all in which rank 0 sends
+every rank that answer. Otherwise only a spare that has been added can be waiting, so most commits
+are barriers, which send no frame. Now and then one is an all-gather, which needs no other schedule.
+"""
+
+from __future__ import annotations
+
+import threading
+from collections.abc import Callable
+from functools import partial
+
+import numpy as np
+
+from timeweave.client.group import Group
+from timeweave.client.session.bell import Bell
+from timeweave.client.session.pending import Pending
+
+ASK_EVERY_S = 0.25  # the least time between two questions
+TELL_EVERY = 8  # commits, while the launch is whole and has no spares
+LABEL = "the commit of a step of run()"  # so that it pairs with no call of the program's
+END_LABEL = "the end of run(), whose `steps` and `until` must agree on all ranks"
+
+
+class Lookout:
+    """One generation's."""
+
+    def __init__(self, group: Group) -> None:
+        self._calls, self._seat = group.awaited, group._channel.seat
+        self._has_seen = self._is_closed = False
+        self._bell, self._commits = Bell(), 0
+        self._tell: Callable[[], Pending]
+        if group.size < self._seat.identity.size or self._seat.has_spares:
+            self._heard = [np.zeros(1, np.uint8) for _ in group.ranks]
+            self._told = [np.zeros(group.size * (rank == 0), np.uint8) for rank in group.ranks]
+            out_counts, in_counts = np.zeros((2, len(group.ranks), group.size), np.int64)
+            out_counts[:, 0], in_counts[0] = 1, group.rank == 0
+            arrays = self._heard, self._told, out_counts, in_counts
+            self._tell, self._every = partial(self._calls.all_to_all, *arrays), 1
+        else:
+            self._heard = [np.zeros(group.size, np.uint8) for _ in group.ranks]
+            self._told = [np.zeros(1, np.uint8) for _ in group.ranks]
+            self._tell = partial(self._calls.all_gather, self._heard, self._told)
+            self._every = TELL_EVERY
+        if group.rank == 0:
+            threading.Thread(target=self._look, name="timeweave-lookout", daemon=True).start()
+
+    @property
+    def somebody_waits(self) -> bool:
+        """As the last commit said."""
+        return bool(self._heard[0][0])
+
+    def start_commit(self) -> Pending:
+        self._told[0][:], self._calls.label = self._has_seen, LABEL
+        self._commits += 1
+        try:
+            return self._calls.barrier() if self._commits % self._every else self._tell()
+        finally:
+            self._calls.label = ""
+
+    def agree_to_end(self) -> None:
+        """Fails if some rank goes on with another step instead."""
+        self._calls.label = END_LABEL
+        try:
+            self._calls.barrier().wait()
+        finally:
+            self._calls.label = ""
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._bell.ring()
+
+    def _look(self) -> None:
+        while not self._seat.somebody_waits():
+            if self._bell.until(lambda: self._is_closed, ASK_EVERY_S):
+                return
+        self._has_seen = True

@@ -1,0 +1,206 @@
+"""What a send or a receive gives back."""
+
+from __future__ import annotations
+
+import time
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, NamedTuple
+
+import numpy as np
+
+from timeweave.client.session.bell import Bell
+from timeweave.client.session.entry import tries_from_entry
+from timeweave.client.session.errors_met import Way
+from timeweave.client.session.pending import Notifier, Receipt
+from timeweave.client.subgroups.family import Family
+from timeweave.errors import CollectiveError, OutcomeUnknown
+
+if TYPE_CHECKING:
+    from timeweave.client.buffers.hazards import Use
+    from timeweave.client.group import Group
+    from timeweave.client.messages.pairs import Pairs
+    from timeweave.client.messages.route import Failure
+    from timeweave.client.session.channel import Channel
+
+CHECK_S = 0.25
+
+
+class _Message(NamedTuple):
+    source: int  # a rank id
+    tag: int
+    data: bytes
+
+
+class Unreceived(_Message):
+    """A message whose send counts, and which no receive took before the group failed."""
+
+    subgroup: Group | None = None  # the closed one that it was sent in, if a parent hands it over
+
+
+@dataclass(eq=False, slots=True)
+class Arrival:
+    """A message that counts, and is not yet in a receive's array."""
+
+    source: int
+    tag: int
+    payload: np.ndarray
+    receipt: Receipt
+    is_taken: bool = False  # by a receive whose array is still in use
+
+
+class Transfer(Notifier):
+    """A send or a receive in flight. Until it is done, leave its array alone."""
+
+    def __init__(
+        self, pairs: Pairs, array: np.ndarray, peer: int | None, tag: int, incoming: bool
+    ) -> None:
+        super().__init__()
+        self.array, self.tag, self.incoming = array, tag, incoming
+        self.peer = peer  # in a receive from any rank, None until the message has come
+        # The rest are for the group's own use.
+        self.outs, self.datas = ([array], []) if incoming else ([], [array])
+        self.spared: list[np.ndarray] = []  # the inputs of calls that were using its array
+        self.behind: dict[Use, None] = {}  # those that have yet to succeed, before it may write
+        self.arrival: Arrival | None = None  # its message, if that has come meanwhile
+        self.unmet: Failure | None = None  # that has ended this, but not yet the others
+        self.is_awaited = False
+        self._is_unmarked = False  # it has failed, but an earlier call still had its array
+        self._polled_s: float | None = None
+        self.started_s, self.number = time.monotonic(), next(pairs.numbers)
+        self._pairs, self._bell = pairs, Bell()
+
+    @property
+    def counted(self) -> bool:
+        """Whether it has returned, or a reform has found that it counts."""
+        return isinstance(self.outcome, Receipt) or bool(self.doubt and self.doubt.counts)
+
+    @property
+    def pending(self) -> Transfer:
+        """For the group's own use, as is `delivered`: the same as a collective's."""
+        return self
+
+    @property
+    def _channel(self) -> Channel:
+        return self._pairs._channel
+
+    @property
+    def _family(self) -> Family:
+        return self._pairs.group._family
+
+    @property
+    def _running(self) -> set[object]:
+        return self._pairs.hazards.running_callbacks
+
+    @property
+    def delivered(self) -> bool:
+        return isinstance(self.outcome, OutcomeUnknown)
+
+    def done(self) -> bool:
+        """A send's arrival timeout counts from the first poll. A receive may only be listening."""
+        if self.outcome is None:
+            self._polled_s = None if self.incoming else self._polled_s or time.monotonic()
+            self._pairs.check(self, self._polled_s)
+        return self._look() is not None
+
+    def _look(self) -> Receipt | CollectiveError | None:
+        if isinstance(outcome := self.outcome, CollectiveError):
+            self._pairs.met.note(way := self._way_of_looking, self._pairs, self.number)
+            if way is not Way.IN_CALLBACK:
+                self._pairs.meet(self)
+        elif outcome:
+            self._pairs.note_seen(self.number)
+            if self._was_interrupted:
+                self._pairs.met.retract(self._pairs, self.number)
+        return outcome
+
+    @property
+    def error(self) -> CollectiveError | None:
+        """Why it failed; None if it succeeded or is still running."""
+        return self._error() if isinstance(self._look(), CollectiveError) else None
+
+    @tries_from_entry
+    def wait(self) -> Receipt:
+        """Block until it ends. Raises CollectiveError; Ctrl-C aborts the group."""
+        try:
+            self.join()
+        except BaseException as interruption:
+            super()._on_exception(interruption)
+            raise
+        if isinstance(self.outcome, Receipt):
+            return self.outcome
+        assert self.outcome
+        if self._way_of_looking is not Way.IN_CALLBACK:
+            self._pairs.note_raised_at(self.number)
+        self._note_raising()
+        raise self._error()
+
+    @tries_from_entry
+    def join(self) -> None:
+        """Block until it ends, well or badly. The arrival timeout counts from now."""
+        try:
+            self._await_end()
+            self._look()
+        except BaseException as interruption:
+            super()._on_exception(interruption)
+            raise
+
+    def let_end(self) -> None:
+        """For the group's own use: `join` within another call, which is then the one to raise."""
+        if self.outcome is None and self._way_of_looking is Way.IN_CALLBACK:
+            raise CollectiveError(f"a callback cannot wait for the {self}, which uses its buffer")
+        self._await_end()
+
+    def _await_end(self) -> None:
+        since_s = time.monotonic()
+        while not self._bell.until(lambda: self.outcome is not None, CHECK_S):
+            self._pairs.note_blocked(self, since_s)
+            self.check(since_s)
+
+    def check(self, waited_since_s: float) -> None:
+        """For the group's own use. A wait for a receive is one for those ahead of it too."""
+        ahead, seen = [self], {self}
+        while ahead:
+            if (each := ahead.pop()).outcome is None:
+                each._pairs.check(each, waited_since_s)
+                new = [it for it in each.behind.copy() if isinstance(it, Transfer)]
+                ahead += [it for it in new if it not in seen]
+                seen.update(new)
+
+    def _abort_for(self, interruption: BaseException) -> None:
+        self._pairs.note_raised_at(self.number)
+        self._pairs.group.abort(f"interrupted by {type(interruption).__name__}")
+        self._pairs.interrupt(interruption)
+
+    def finish(self, outcome: Receipt | CollectiveError) -> None:
+        """For the group's own use."""
+        if isinstance(outcome, Receipt):
+            self._pairs.hazards.remove(self)
+        elif type(outcome) is CollectiveError and self.incoming:
+            self._is_unmarked = not self._may_mark()
+            if not self._is_unmarked:
+                self._pairs.hazards.mark(self.outs, self.spared)
+        self.spared, self.behind, self.arrival = [], {}, None
+        self.outcome = outcome
+        self._bell.ring()
+        self.run_callbacks(on_own_thread=True)
+
+    def _may_mark(self) -> bool:
+        """Not while an earlier call runs on its array, or has left a result in doubt there."""
+        return all(
+            (outcome := each.pending.outcome)
+            and not isinstance(outcome, OutcomeUnknown)
+            and not (isinstance(each, Transfer) and each._is_unmarked)
+            for each in self.behind.copy()
+        )
+
+    def release(self) -> None:
+        """For the group's own use. It has failed, and its array is the program's alone."""
+        self.array, self.outs, self.datas = np.empty(0, self.array.dtype), [], []
+
+    def answers(self, source: int, tag: int) -> bool:
+        """For the group's own use: whether this receive takes such a message."""
+        return self.tag == tag and self.peer in (source, None) and not self.arrival
+
+    def __str__(self) -> str:
+        peer = "any rank" if self.peer is None else self._pairs.name(self.peer)
+        return f"{'receive from' if self.incoming else 'send to'} {peer} with tag {self.tag}"

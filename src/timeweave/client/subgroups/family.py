@@ -1,0 +1,41 @@
+"""What a launch's group shares with its subgroups, in one process."""
+
+from __future__ import annotations
+
+import sys
+from typing import TYPE_CHECKING
+
+from timeweave.client.session.deadlocks import Waits
+from timeweave.client.session.errors_met import Errors
+from timeweave.client.subgroups.descendants import Descendants
+from timeweave.client.subgroups.standstill import Standstill
+from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
+
+if TYPE_CHECKING:
+    from timeweave.client.group import Group
+
+
+class Family:
+    def __init__(self) -> None:
+        self.errors: Errors = {}  # that the program has seen
+        self.descendants, self.standstill = Descendants(), Standstill()
+        self.waits = Waits()
+        self.apart: set[Group] = set()  # the open subgroups that no parent lists
+        self.handled_at_connect = sys.exception()  # which is therefore no reason for a reform
+        self.has_aborted = False  # some group, and has begun no call since
+        self.is_under_run = False  # so the program may not reform
+        self.is_applying = False  # `run` has called `apply`
+        self.closed_after: str | None = None  # the failure of a call in a group that is now closed
+
+    def broken(self, reason: str) -> CollectiveError:
+        """For a call on a group that has already failed."""
+        until = "" if self.is_under_run else " until reform()"
+        return CollectiveError(f"{reason} (the group is broken{until})")
+
+    def in_doubt(self, reason: str, advice: str) -> OutcomeUnknown:
+        """`run` settles the doubt itself, so its program is given no advice."""
+        return OutcomeUnknown(reason if self.is_under_run else f"{reason}; {advice}")
+
+    def check_call(self) -> None:
+        if self.is_applying:
+            raise InputError("apply() must be local: make this call in compute()")

@@ -1,0 +1,1 @@
+"""The process group: `process_group.py` takes PyTorch's calls, and `runner.py` runs them."""

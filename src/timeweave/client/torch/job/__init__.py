@@ -1,0 +1,1 @@
+"""The state that a `Job` saves between steps. `client/torch/elastic.py` has `Job` itself."""

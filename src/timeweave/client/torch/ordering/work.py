@@ -1,0 +1,356 @@
+"""PyTorch's handle on a call in flight."""
+
+from __future__ import annotations
+
+import os
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from datetime import timedelta
+from functools import partial
+from typing import TYPE_CHECKING, Any, cast
+
+import torch
+import torch.distributed as dist
+from torch import Tensor
+
+from timeweave.client.buffers.arguments import overlap
+from timeweave.client.session.bell import Bell
+from timeweave.client.session.pending import Receipt
+from timeweave.client.torch.backend.collectives import Part
+from timeweave.client.torch.backend.durations import Duration, as_timedelta
+from timeweave.client.torch.interop import through_cpp
+from timeweave.client.torch.interop.compiling import never_compiled
+from timeweave.client.torch.interop.recorder import Entry
+from timeweave.client.torch.ordering import entering, registry
+from timeweave.client.torch.ordering.entering import enters, may_enter
+from timeweave.client.torch.ordering.operands import Footprint, Operands
+from timeweave.client.torch.ordering.waiting_thread import POLL_S, Wake
+from timeweave.errors import CollectiveError, OutcomeUnknown
+from timeweave.model.cause import Cause, Kind
+from timeweave.signals import raise_if_handlers
+
+if TYPE_CHECKING:
+    from timeweave.client.torch.backend.runner import Runner
+
+FUTURE_THREAD = "timeweave-future"
+
+Obstacles = list[tuple["Work", bool]]  # earlier calls on its memory, and whether each must succeed
+
+
+@never_compiled
+class Work(dist.Work):  # type: ignore[misc]
+    """Done when all its parts are. `receipts` then says which schedules ran.
+
+    The first thread to see the last part end *settles* the work: it writes any packed results.
+    """
+
+    parts: Sequence[Part] = ()
+    timeout: timedelta | None = None  # the call's own, in place of the process group's
+    entry: Entry | None = None
+    has_ended = excused = is_polled = has_future = _holds_result = False
+    error: Exception | None = None
+    # Only a message has this. It says why it can no longer succeed, which the group's failure
+    # need not: one rank's exit leaves the others their messages.
+    doom: Callable[[], object] | None = None
+    places: Sequence[int] | None = None  # a message's ranks to look out for while it is queued
+    waiter: int | None = None  # the id of a thread that is blocked until it ends
+    _begun: Bell | None = None  # only if it waits in a backlog
+    _cause: Runner | None = None  # of an earlier call, with which it failed
+
+    def __init__(self, runner: Runner, operands: Operands, results: Sequence[Tensor]) -> None:
+        super().__init__()
+        self.runner, self.operands, self.outs = runner, operands, operands.outs
+        self.thread = threading.current_thread()
+        self.receipts: list[Receipt] = []
+        self.results = results
+        self._lock = threading.RLock()
+        self._actions: list[Callable[[], object]] = []
+
+    def wait(self, timeout: Duration | None = None) -> bool:
+        """Raises CollectiveError. Running out of `timeout`, where given, breaks the group."""
+        timeout = None if timeout is None else as_timedelta(timeout)
+        if registry.is_only_looked_at(self):
+            return True
+        if not self.has_ended:
+            if may_enter(self.runner) and not entering.is_backends():
+                self._wait(timeout)
+            else:
+                self._wait_nested()
+        if self.error:
+            self.tell()
+            raise self.error
+        registry.clear_finished()
+        return True
+
+    def is_completed(self) -> bool:
+        return self._look() if not self.has_ended and may_enter(self.runner) else self.has_ended
+
+    def is_success(self) -> bool:
+        return self.is_completed() and self.error is None
+
+    def exception(self) -> Exception | None:
+        if not self.is_completed() or not self.error:
+            return None
+        self.tell()
+        return self.error
+
+    def result(self) -> list[Tensor]:
+        self.wait()
+        return list(self.results)
+
+    def _source_rank(self) -> int:
+        self.wait()
+        transfer: Any = self.parts[-1].pending
+        return self.runner.calls.ranks[transfer.peer]
+
+    source_rank = _source_rank
+
+    def _get_sequence_number(self) -> int:
+        return self.entry.sequence[0] if self.entry else 0
+
+    def get_future(self) -> torch.futures.Future:
+        inner = torch.futures.Future()
+
+        def complete() -> None:
+            if self.error:
+                through_cpp.note(self.error, self.runner.on_seen(self.error))
+                inner.set_exception(self.error)
+            else:
+                inner.set_result(list(self.results))
+
+        # C++ takes `set_exception` for a value, and DDP crashes on it. Raising in `then` is an
+        # error on both sides.
+        outer = inner.then(lambda completed: completed.value())
+        if self.has_ended:  # else a rank that came last would run its callbacks out of turn
+            complete()
+        else:
+            self._complete_later(complete)
+        return outer
+
+    # The rest is for the backend's own use.
+    @property
+    def is_packed(self) -> bool:
+        """Whether settling it has results to write."""
+        return any(part.deliver for part in self.parts)
+
+    def poll(self) -> bool:
+        """Whether it has ended."""
+        self.is_polled = True
+        if not self.has_ended and self.parts and self.parts[-1].pending.done():
+            self.settle()
+        return self.has_ended
+
+    _look = enters(poll)
+
+    def join(self) -> None:
+        """Block until the call has ended, well or badly."""
+        if self._begun:
+            self._block(self._begun, lambda: self.parts or self.has_ended)
+        if not self.has_ended:
+            if self.parts:
+                self.parts[-1].pending.join()
+            self.settle()
+
+    def ends_within(self, timeout_s: float) -> bool:
+        ended, deadline_s = Bell(), time.monotonic() + timeout_s
+        self.when_done(ended.ring)
+        while not self.poll() and (left_s := deadline_s - time.monotonic()) > 0:
+            self._block(ended, lambda: self.has_ended, min(left_s, POLL_S))
+        return self.has_ended
+
+    waits_within = enters(ends_within)
+
+    def time_out(self, timeout: timedelta) -> None:
+        self.runner.group.abort(f"its timeout of {timeout.total_seconds():g} s ran out")
+
+    def when_done(self, action: Callable[[], object]) -> None:
+        """`action` must not block."""
+        with self._lock:
+            waiting = not self.has_ended
+            if waiting:
+                self._actions.append(action)
+            watch = len(self._actions) == 1 and self.parts
+        if not waiting:
+            action()
+        elif watch:
+            self._watch()
+
+    def defer(self) -> None:
+        self._begun = Bell()
+
+    def follow(self, earlier: Obstacles) -> None:
+        """Block until these calls have ended. Raises CollectiveError once this one has no hope."""
+        if earlier:
+            bell = Bell()
+            for ahead in self.following(earlier, bell.ring):
+                self._block(bell, partial(getattr, ahead, "has_ended"), POLL_S)
+
+    def following(self, earlier: Obstacles, wake: Wake) -> Iterator[Work]:
+        """`follow`, which yields the call that it waits for. For a message it never blocks."""
+        if not earlier:
+            return
+        runner, places = self.runner, self.places
+
+        def check() -> None:
+            for work, must_succeed in earlier:
+                if must_succeed and work.error:
+                    self._cause = work.runner
+                    runner.break_after(work.error)
+            if reason := (self.doom() if self.doom else runner.group.failure) or lost():
+                runner.break_for(str(reason), loss_of(reason))
+
+        timeout_s = (self.timeout or runner.timeout).total_seconds()
+        with runner.lookouts.on(range(runner.group.size) if places is None else places) as lost:
+            for work, _ in earlier:
+                if work.runner is runner and not (work.doom or self.doom):
+                    work.join()  # it has this one's peers and timeout
+                elif not work.has_ended:
+                    deadline_s = time.monotonic() + timeout_s
+                    work.when_done(wake)
+                    while not work.poll():
+                        if time.monotonic() > deadline_s:
+                            runner.break_behind(work.runner, timeout_s)
+                        check()
+                        yield work
+            check()
+
+    def begin(self, parts: Sequence[Part]) -> None:
+        with self._lock:
+            self.parts = parts
+            watch = self._actions or self._begun
+        if self._begun:
+            self._begun.ring()
+        if watch:
+            self._watch()
+
+    def refuse(self, error: Exception) -> Exception:
+        """The call could not start. Returns the error that its caller must get."""
+        self.runner.tell_others(error)
+        explained = self.runner.explain(error)
+        with self._lock:
+            if not self.has_ended:
+                self.error = explained
+                self._end()
+        if self._begun:
+            self._begun.ring()
+        return explained
+
+    def settle(self, earlier_too: bool = True) -> None:
+        """Its parts have ended."""
+        if earlier_too:
+            self.runner.order.settle_before(self)
+        failure = None
+        with self._lock:
+            if self.has_ended:
+                return
+            try:
+                self._deliver()
+            except Exception as error:
+                raise_if_handlers(error)
+                failure, self.error = error, self.runner.explain(error)
+            self._end()
+        if failure:  # this waits for the group's thread, which may want the lock
+            self.runner.tell_others(failure)
+
+    def _deliver(self) -> None:
+        """A result that is in doubt is written too, unless it would replace the input."""
+        try:
+            self.receipts = [part.pending.wait() for part in self.parts[::-1]][::-1]
+        except OutcomeUnknown:  # and no earlier part can have fared worse
+            outs, datas = (Footprint(it).arrays for it in (self.outs, self.operands.datas))
+            if not (self.runner._local or (self.is_packed and overlap(outs, datas))):
+                self._write_results()
+            raise
+        self._write_results()
+
+    def _write_results(self) -> None:
+        for part in self.parts:
+            if part.deliver:
+                part.deliver()
+        self._holds_result = True
+
+    @enters
+    def _wait(self, timeout: timedelta | None) -> None:
+        if timeout and not self.ends_within(timeout.total_seconds()):
+            self.time_out(timeout)
+        try:
+            self.waiter = threading.get_ident()
+            self.join()
+        finally:
+            self.waiter = None
+
+    def _wait_nested(self) -> None:
+        """No other rank is left waiting if this gives up, so the group stays whole."""
+        if self.runner.pid != os.getpid():
+            self.runner.refuse_entry()
+        if not entering.wait_briefly(lambda: self.has_ended, self.join):
+            raise CollectiveError(
+                "a signal's handler or a finalizer cannot wait for a call that it may be holding up"
+            )
+
+    @enters
+    def _complete_later(self, complete: Callable[[], None]) -> None:
+        self.has_future = True
+        self.when_done(lambda: _on_own_thread(complete))
+        if self.doom:
+            self.runner.order.messages.add(self._attend)
+
+    def _attend(self, wake: Wake) -> Iterator[None]:
+        """A message's timeout runs only while something waits for it."""
+        self.when_done(wake)
+        since_s = None
+        while not self.has_ended:
+            if self.parts:
+                transfer: Any = self.parts[-1].pending
+                transfer._pairs.check(transfer, since_s := since_s or time.monotonic())
+            yield
+
+    def tell(self) -> None:
+        """This thread is about to see the error."""
+        if self.error:
+            self.runner.shown(self.error)
+        self.runner.excuse()
+        if self._cause:
+            self._cause.excuse()
+
+    def _end(self) -> None:
+        """With the lock held."""
+        order = self.runner.order
+        if self.error:
+            order.mark_failed(self, self._holds_result)
+        if self.entry:
+            self.entry.end(failed=self.error is not None)
+        actions, self._actions, self.has_ended = self._actions, [], True
+        order.forget(self, failed=self.error is not None)
+        for action in actions:
+            action()
+
+    def _watch(self) -> None:
+        self.parts[-1].pending.add_done_callback(lambda _: self.settle())
+
+    def _block(self, bell: Bell, until: Callable[[], object], for_s: float | None = None) -> None:
+        try:
+            bell.until(until, for_s)
+        except BaseException as interruption:
+            self.runner.group.abort(f"interrupted by {type(interruption).__name__}")
+            raise
+
+
+def loss_of(error: object) -> Cause | None:
+    """Its fields, if they tell of a lost rank."""
+    if isinstance(error, CollectiveError) and error.kind in ("dead", "silent", "left"):
+        return Cause(cast(Kind, error.kind), error.ranks, error.hosts)
+    return None
+
+
+def _on_own_thread(complete: Callable[[], None]) -> None:
+    """A DDP hook's callback may wait for another collective, so each future needs a thread.
+
+    A pool would not do: it takes no work once the main thread has ended, and runs none after a
+    fork. The thread is no daemon, since one that is inside PyTorch at the exit aborts the process.
+    """
+    try:
+        threading.Thread(target=complete, name=FUTURE_THREAD, daemon=False).start()
+    except RuntimeError:  # there is no thread to be had
+        complete()

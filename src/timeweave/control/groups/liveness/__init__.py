@@ -1,0 +1,1 @@
+"""Which ranks and agents are alive, and which are known to have died."""

@@ -1,0 +1,1 @@
+"""Who is in each generation of a group. `rendezvous.py` is the way in."""

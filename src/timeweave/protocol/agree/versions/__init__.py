@@ -1,0 +1,1 @@
+"""Which schedule runs each kind of call, and which schedules a host keeps ready."""
