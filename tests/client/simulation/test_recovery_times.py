@@ -74,3 +74,35 @@ def test_nor_has_a_cut_or_a_crash_after_a_ranks_exit(second, with_leader):
 @pytest.mark.parametrize("second", [kill_agent, kill_host])
 def test_a_crash_during_an_election_is_not_taken_for_a_pause(second):
     survivors_go_on_soon("rank", second, with_leader=True)
+
+
+@pytest.mark.parametrize(("after_s", "away_s"), [(-8, 2), (-1, 12), (0.3, 12)])
+@pytest.mark.parametrize("frozen", ["agent", "host"])
+def test_a_freeze_beside_a_restart_is_waited_for_only_once(frozen, after_s, away_s):
+    """Host 1's agent restarts, and `after_s` later host 2 or its agent freezes for good."""
+    told = set()
+
+    def work(group):
+        def step():
+            while True:
+                group.barrier()
+                stage.sleep(0.5)
+
+        fails(step)
+        told.add(group.rank)
+        group.reform()
+        group.barrier()
+        return group.members
+
+    with staged(5) as stage:
+        programs = stage.launch(work, range(5))
+        victim, cluster = programs.pop(2), stage.cluster
+        cluster.world.after(12, lambda: cluster.restart_agent("h1", away_s=away_s))
+        stage.kernel.run(12 + after_s)
+        cluster.agents["h2"].freeze()
+        if frozen == "host":
+            victim.freeze()
+        assert stage.kernel.run(30, lambda: told >= {0, 1, 3, 4})
+        results, is_prompt = stage.timed_results(programs, SOON_S)
+        assert results == [(0, 1, 3, 4)] * 4
+        require(is_prompt, "they went on late")

@@ -92,7 +92,14 @@ class Attendance:
         blame = Blame(old, failed)
         beyond = blame.beyond.difference(back)
         blamed = beyond.union(blame.by_anyone).difference(back)
-        heeded = (j for j in signs if j.host not in (blamed if j.stranded else beyond))
+        frozen = _frozen(failed)
+        heeded = (
+            join
+            for join in signs
+            if join.host not in beyond
+            # A rank whose agent is silent has had its time, if the failure names it or its host.
+            if not (join.stranded and (join.host in blamed or join.ranks[0] in frozen))
+        )
         signed, alive = {rank for join in heeded for rank in join.ranks}, set[int]()
         # One that is busy may have yet to hear that it is in this generation.
         oldest = max(old.generation - 1 - record.resumed, 0)
@@ -141,7 +148,7 @@ class Attendance:
                 alive.update(self._yet_to_make(old.group, member))
         alive.difference_update(*(member.ranks for member in self._dead(absent, failed)))
         if old.silence_s < SILENCE_S:  # then an agent's list can be older than the silence
-            alive -= _frozen(failed)
+            alive -= frozen
         return alive | signed
 
     def explain(
