@@ -263,6 +263,9 @@ class Rank:
             if self._flights[-1].error:
                 break
         if os.environ["MESSAGES"] and orders[0].index and group.size > 1:
+            for flight in self._flights:  # a receive can outlast them
+                if flight.pending:
+                    flight.pending.add_done_callback(flight.note_done)
             try:
                 self._pass_messages(group, orders[0])
             except timeweave.CollectiveError:  # it breaks the group, so a call will raise
