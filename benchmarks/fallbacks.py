@@ -19,7 +19,7 @@ from benchmarks import clusters, fabrics
 from timeweave.control.planning.sharing import with_buffer_shares
 from timeweave.model.topology import Topology
 from timeweave.model.workload import Collective, Workload
-from timeweave.plan import api
+from timeweave.plan import api, warm
 
 MESSAGE_COST_S = 5e-5
 
@@ -43,7 +43,7 @@ def shared(topology: Topology, collective: Collective, hosts: range, share: floa
 @click.command(help=__doc__)
 @click.argument("collective", default="reduce-scatter", type=click.Choice(get_args(Collective)))
 def main(collective: Collective) -> None:
-    api.warm_up()
+    warm.warm_up()
     click.echo("| fabric | hosts | stride | share | processor (s) | ratio | method |")
     click.echo("|---" * 7 + "|")
     for name in "sites", "rails", "pods":

@@ -15,13 +15,13 @@ import numpy as np
 from benchmarks import clusters
 from timeweave.model.schedule_file import encode_schedule
 from timeweave.model.workload import Collective, Workload
-from timeweave.plan import api
+from timeweave.plan import api, warm
 
 JOBS = 5
 
 
 def main() -> None:
-    api.warm_up()
+    warm.warm_up()
     print("processor ms of the first job, and of the worst of the rest; the worst ratio")
     for name, topology in {
         "8 hosts": clusters.leaf_spine(2, 4, 2),

@@ -17,7 +17,7 @@ import click
 
 from benchmarks import clusters
 from timeweave.model.workload import Collective
-from timeweave.plan import api
+from timeweave.plan import api, warm
 from timeweave.plan.blind import blind_times_s
 from timeweave.plan.small.planner import SmallPlanner
 from timeweave.plan.small.shapes import TEXTBOOK
@@ -31,7 +31,7 @@ CASES = ((1, 0.0), (64, 0.0), (2048, 0.0), (64, 1.0))  # bytes for each rank, an
 @click.option("--collective", "collectives", multiple=True, default=get_args(Collective))
 @click.option("--seed", default=3, help="Which links are worn.")
 def main(racks: int, collectives: tuple[Collective, ...], seed: int) -> None:
-    api.warm_up()
+    warm.warm_up()
     topology = clusters.with_wear(clusters.leaf_spine(racks), seed)
     ranks = sum(host.ranks for host in topology.hosts)
     columns = ["collective", "size", "cost (us)", "plan", "grid alone", *TEXTBOOK, "fluid"]

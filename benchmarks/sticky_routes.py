@@ -12,7 +12,7 @@ import numpy as np
 from benchmarks.clusters import build
 from timeweave.model.schedule import Schedule
 from timeweave.model.workload import Workload
-from timeweave.plan import api
+from timeweave.plan import api, warm
 from timeweave.plan.options import Options
 from timeweave.verify import verify
 
@@ -65,7 +65,7 @@ def replan(label: str, workload: Workload, previous: Schedule) -> Schedule:
 @click.option("--varying", is_flag=True)
 @click.option("--size-mib", default=1, help="For each rank.")
 def main(names: tuple[str, ...], varying: bool, size_mib: int) -> None:
-    api.warm_up()
+    warm.warm_up()
     for name in names or ("larchmont", "larchmont-worn", "larchmont-bridged"):
         workload = build(name)
         healthy = replace(

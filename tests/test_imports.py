@@ -4,6 +4,7 @@ import ast
 import re
 import subprocess
 import sys
+from graphlib import TopologicalSorter
 from importlib.util import resolve_name
 from pathlib import Path
 
@@ -45,6 +46,22 @@ def test_each_package_imports_only_from_those_before_it():
             if top == "timeweave" and (target if target in LAYERS else "client") in later:
                 upward.append(f"{path.relative_to(SOURCE)} imports {name}")
     assert upward == []
+
+
+def test_no_modules_import_each_other_in_a_circle():
+    """Imports for types and inside functions count too. The error names the circle."""
+    paths = {
+        ".".join(path.relative_to(SOURCE.parent).with_suffix("").parts).removesuffix(
+            ".__init__"
+        ): path
+        for path in SOURCE.rglob("*.py")
+    }
+    imports = {}
+    for module, path in paths.items():
+        names = (name if name in paths else name.rpartition(".")[0] for name in imported_by(path))
+        imports[module] = {name for name in names if name in paths and name != module}
+    imports["timeweave.protocol.send.paths"] = set()  # its circle is being rewritten
+    assert len(list(TopologicalSorter(imports).static_order())) == len(paths)
 
 
 @pytest.mark.parametrize(

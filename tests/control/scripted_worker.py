@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from timeweave.control.workers import together, worker
-from timeweave.plan import api
+from timeweave.plan import api, warm
 
 FOLDER = Path(sys.argv[1])
 
@@ -51,8 +51,8 @@ def scripted_flow(real):
     return run
 
 
-api.warm_up()
-api.warm_up = lambda: None
+warm.warm_up()
+warm.warm_up = lambda: None
 api._on_grid = scripted(api._on_grid, "plan")
 api.plan_fallback = scripted(api.plan_fallback, "plan_fallback")
 together.plan_groups = scripted_flow(together.plan_groups)

@@ -18,7 +18,7 @@ from timeweave.errors import InputError, InvalidSchedule
 from timeweave.model.schedule_file import encode_schedule, load_schedule
 from timeweave.model.topology import Host, Link, Topology
 from timeweave.model.workload import Workload
-from timeweave.plan import api
+from timeweave.plan import api, warm
 from timeweave.plan.gather.draft import Chunks
 from timeweave.plan.gather.fabric import fabric_of
 from timeweave.plan.gather.layers import plan_layers
@@ -119,7 +119,7 @@ def test_an_absurd_number_of_chunks_is_refused():
 def test_warming_up_leaves_nothing_to_compile_for_a_small_plan():
     from timeweave.plan.small import timing, trees
 
-    api.warm_up()
+    warm.warm_up()
     before = len(timing._place.signatures), len(trees._regrow.signatures)
     for collective in COLLECTIVES:
         api.plan(random_workload(11, "rails", collective, block_bytes=10))

@@ -4,23 +4,28 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Sequence
-from typing import TYPE_CHECKING
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Protocol
 
 from timeweave.errors import TimeweaveError
 from timeweave.model.membership import Member, Membership
 from timeweave.protocol.liveness.contact import ContactTest
+from timeweave.protocol.node import Node
 from timeweave.remote.rendezvous import Anchor, Contact
-
-if TYPE_CHECKING:
-    from timeweave.agent.door import Door
 
 WAIT_S = 0.3  # for an answer, before the client is told that there is none yet
 LOOK_S = 0.005
 
 
+class Host(Protocol):
+    """What a sounding needs of the agent's `Door`."""
+
+    node: Node
+    prepare: Callable[[Membership], Awaitable[None]]
+
+
 class Sounding:
-    def __init__(self, door: Door, anchor: Anchor) -> None:
+    def __init__(self, door: Host, anchor: Anchor) -> None:
         self.anchor, self._door = anchor, door
         self._test: ContactTest | None = None
         self._is_here = anchor.host == door.node.site.host
@@ -79,7 +84,7 @@ class Sounding:
 class Soundings:
     """Those that the controllers have last asked this agent to keep up."""
 
-    def __init__(self, door: Door) -> None:
+    def __init__(self, door: Host) -> None:
         self._door = door
         self._running: dict[Anchor, Sounding] = {}
 

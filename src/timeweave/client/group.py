@@ -45,7 +45,7 @@ from timeweave.client.session.joining import Admission, Joiner, Seat
 from timeweave.client.session.ledger import Ledger
 from timeweave.client.session.nesting import is_from_a_call
 from timeweave.client.session.pending import Receipt
-from timeweave.client.subgroups.descendants import Descendant
+from timeweave.client.subgroups.descendants import Descendant, Messages
 from timeweave.client.subgroups.family import Family
 from timeweave.client.subgroups.standstill import called_steps
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
@@ -257,7 +257,7 @@ class Group:
         self._untold: Reformed | None = None  # the outcome of one that was interrupted
         self._unwritten_at: int | None = None  # the last `step` that hid an unwritten result
         self._meant = Meant([])  # by its `counted`
-        self._orphans: list[Pairs] = []  # the messages of closed subgroups that it asks about
+        self._orphans: list[Messages] = []  # the messages of closed subgroups that it asks about
         self._doubted: list[Descendant] = []  # and the subgroups' steps
         self._closed = self._has_bequeathed = False  # they differ if `close` is interrupted
         self._enter(*admission, request.patience_s, parent._channel if parent else None)

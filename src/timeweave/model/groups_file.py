@@ -19,7 +19,7 @@ from timeweave.model.matrix_file import load_matrix
 from timeweave.model.matrix_labels import Seating
 from timeweave.model.mix import Call, Mix, Skew
 from timeweave.model.names import find_hosts
-from timeweave.model.topology_file import name_problem
+from timeweave.model.topology_checks import name_problem
 from timeweave.model.units import parse_size
 from timeweave.model.workload import Collective, Workload
 from timeweave.model.workload_checks import check_workload

@@ -21,7 +21,7 @@ from timeweave.model import hostlist
 from timeweave.model.documents import convert, naming, require, unknown
 from timeweave.model.limits import MAX_LINKS, MAX_NODES
 from timeweave.model.topology import Host, Link, Switch, Topology
-from timeweave.model.topology_file import host_problem, link_problem, name_problem
+from timeweave.model.topology_checks import host_problem, link_problem, name_problem
 from timeweave.model.units import parse_size
 from timeweave.model.yaml_text import parse_yaml
 

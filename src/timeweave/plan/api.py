@@ -236,13 +236,6 @@ def bound_s(workload: Workload) -> float:
     return lower_bound(workload, certificate(workload))
 
 
-def warm_up() -> None:
-    """Compile every kernel, or load it from the cache, so that no later plan waits for that."""
-    from timeweave.plan.warm import warm_here
-
-    warm_here()
-
-
 def plan_quickly(workload: Workload, streamed: bool = False) -> Schedule:
     """The fallback schedule, not yet verified."""
     at_once = Options(deadline=-np.inf, streamed=streamed)

@@ -101,7 +101,9 @@ PARTS: tuple[Callable[[], None], ...] = (
 )
 
 
-def warm_here() -> None:
+def warm_up() -> None:
+    """Compile every kernel, or load it from the cache, so that no later plan waits for that."""
+
     def say(taken_s: int) -> None:
         log.info("compiling", extra={"done": done, "of": len(PARTS), "taken_s": taken_s})
 

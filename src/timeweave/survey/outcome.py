@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from timeweave.model.topology import BYTES_PER_S_PER_GBPS, Host, Link, Switch, Topology
-from timeweave.model.topology_file import check_topology
+from timeweave.model.topology_checks import check_topology
 from timeweave.remote.obstacles import Obstacle
 from timeweave.survey.cabling import Bundle, Cabling
 from timeweave.survey.rates import differs

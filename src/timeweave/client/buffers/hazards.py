@@ -17,22 +17,18 @@ import weakref
 from collections.abc import Iterator
 from functools import cache
 from operator import attrgetter
-from typing import TYPE_CHECKING, TypeAlias, cast
+from typing import cast
 
 import numpy as np
 
 from timeweave.client.buffers.arguments import RefusedCall, overlap, poison
 from timeweave.client.buffers.closed_buffers import Remains
 from timeweave.client.buffers.spans import Spans
+from timeweave.client.messages.transfer import Transfer, Use
 from timeweave.client.session.ledger import OpenCall
 from timeweave.errors import CollectiveError
 from timeweave.model.cause import Cause, Kind
 from timeweave.remote.rendezvous import without_numbers
-
-if TYPE_CHECKING:
-    from timeweave.client.messages.transfer import Transfer
-
-Use: TypeAlias = "OpenCall | Transfer"
 
 MAX_SPARED = 1024  # past this, a program that calls on and on gets its outputs back unmarked
 MAX_REMAINS = 1024

@@ -44,7 +44,8 @@ Plan = tuple[Callable[..., Steps], tuple[Any, ...]]  # a method of `TokenCalls`,
 class PendingTokens:
     """Like a `Pending`, but `wait` gives what the blocking call returns."""
 
-    def __init__(self, last: Pending, outcome: Outcome) -> None:
+    def __init__(self, channel: Channel, last: Pending, outcome: Outcome) -> None:
+        self._channel = channel
         self.last, self.outcome = last, outcome  # for the group's own use
 
     def done(self) -> bool:
@@ -76,7 +77,7 @@ class PendingTokens:
             raise
 
     def _result(self, receipt: Receipt) -> Any:
-        self.last._channel.ledger.unreturned.pop(self.last.number, None)  # of an interrupted wait
+        self._channel.ledger.unreturned.pop(self.last.number, None)  # of an interrupted wait
         return self.outcome.result(receipt)
 
     def _on_exception(self, error: BaseException) -> None:
@@ -85,7 +86,7 @@ class PendingTokens:
             self.last._note_raised(error)
         self.outcome.add_to(error)
         if self.last.outcome is not None:
-            _offer_result(self.last._channel, self.last.number, self.outcome)
+            _offer_result(self._channel, self.last.number, self.outcome)
 
 
 def _noted(
@@ -159,29 +160,28 @@ class Starts(Calls):
         try:
             request, is_last = advance(steps)
             if is_last:
-                return PendingTokens(start_step(self, request), outcome)
+                return PendingTokens(self._channel, start_step(self, request), outcome)
             nothing = [np.empty(0, each.dtype) for each in outcome.inputs]
             if (earlier := self.tokens.routing) and not earlier.outcome:
                 first = self._start(Compiler.keep_place, nothing, nothing, True)
-                earlier.add_done_callback(partial(_fill, steps, first))
+                earlier.add_done_callback(partial(_fill, self._channel, steps, first))
             else:
                 first = start_step(self, advance(steps).request)
             second = self.tokens.routing = self._start(Compiler.keep_place, nothing, nothing, True)
             last = self._start(Compiler.keep_place, nothing, outcome.inputs, False)
-            second.add_done_callback(partial(_fill, steps, last))
+            second.add_done_callback(partial(_fill, self._channel, steps, last))
         except BaseException:
             _drop(steps)
             raise
-        first.add_done_callback(partial(_fill, steps, second))
-        return PendingTokens(last, outcome)
+        first.add_done_callback(partial(_fill, self._channel, steps, second))
+        return PendingTokens(self._channel, last, outcome)
 
 
-def _fill(steps: Steps, place: Pending, ended: Pending) -> None:
+def _fill(channel: Channel, steps: Steps, place: Pending, ended: Pending) -> None:
     """It asks for no `error`, which would count as the program's look at a failure."""
     if not isinstance(ended.outcome, Receipt):
         _drop(steps)
         return
-    channel = place._channel
     try:
         if request := advance(steps, ended.outcome).request:
             channel.fill(place, channel.programs.apply(*request[:4]))

@@ -33,16 +33,16 @@ import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import partial
 from queue import Empty, SimpleQueue
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from timeweave.agent import ipc
 from timeweave.client.buffers.arguments import RefusedCall, check_buffers, per_rank, read_rank
 from timeweave.client.buffers.copying import copy
-from timeweave.client.buffers.hazards import Use, cause_of
-from timeweave.client.messages.route import ABORTED, Failure, Route, like
-from timeweave.client.messages.transfer import CHECK_S, Arrival, Transfer, Unreceived
+from timeweave.client.buffers.hazards import cause_of
+from timeweave.client.messages.route import ABORTED, Ranks, Route, like
+from timeweave.client.messages.transfer import CHECK_S, Arrival, Failure, Transfer, Unreceived, Use
 from timeweave.client.session.agent_socket import AgentSocket
 from timeweave.client.session.bell import Bell
 from timeweave.client.session.channel import FORKED, Channel
@@ -56,9 +56,6 @@ from timeweave.errors import CollectiveError, InputError
 from timeweave.model.cause import Cause, Kind
 from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import Message, Question, launch_name, route_family, shorten
-
-if TYPE_CHECKING:
-    from timeweave.client.group import Group
 
 DEPARTURE_GRACE_S = 25.0  # for a receive from any rank, once one of them has exited
 LEAST_TIMEOUT_S = 2 * CHECK_S  # an agent says no sooner that the other end has called
@@ -76,7 +73,7 @@ class _Exit(NamedTuple):
 class Pairs:
     """One process's messages in one generation of a group."""
 
-    def __init__(self, group: Group, channel: Channel) -> None:
+    def __init__(self, group: Ranks, channel: Channel) -> None:
         self.group, self._channel, self.hazards = group, channel, channel.hazards
         self._lock = threading.Lock()
         self._later: list[Callable[[], object]] = []
@@ -220,6 +217,11 @@ class Pairs:
         """Fail every transfer, here and at its other end."""
         told = Failure(reason, cause=cause)
         self._end_all(f"{self.name(self.group.rank)} {ABORTED}{reason}", told)
+
+    def abort_for(self, interruption: BaseException) -> None:
+        """The whole group, since that has cut short a wait for a transfer."""
+        self.group.abort(f"interrupted by {type(interruption).__name__}")
+        self.interrupt(interruption)
 
     def interrupt(self, error: BaseException) -> None:
         """Abort, and return once no transfer uses its array."""

@@ -12,22 +12,20 @@ import struct
 import time
 from collections import deque
 from collections.abc import Callable
-from typing import TYPE_CHECKING, NamedTuple
+from typing import Any, Protocol
 
 import numpy as np
 
 from timeweave.client.buffers.copying import copy
-from timeweave.client.messages.transfer import Transfer
-from timeweave.client.session.channel import IDLE_MEMORY_S, RESUMING
+from timeweave.client.collectives.calls import Calls
+from timeweave.client.messages.transfer import Failure, Transfer
+from timeweave.client.session.channel import IDLE_MEMORY_S, RESUMING, Channel
 from timeweave.client.session.pending import Pending, Receipt, joined
 from timeweave.client.session.resuming import RESUME_S
+from timeweave.client.subgroups.family import Family
 from timeweave.errors import CollectiveError, OutcomeUnknown
 from timeweave.model.cause import Cause
-from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import renumber
-
-if TYPE_CHECKING:
-    from timeweave.client.messages.pairs import Pairs
 
 HEADER = struct.Struct("<qq48x")  # the tag, and the length of what follows
 INLINE_BYTES = 1 << 10  # travel with the header, when the length cannot be foreseen
@@ -38,13 +36,45 @@ RESUMED_S = 2.0  # in which both ends have made their calls again
 ABORTED = "aborted: "  # what follows is a rank's own words, with the whole group's ranks
 
 
-class Failure(NamedTuple):
-    """Why a route has ended, or all of a process's messages."""
+class Ranks(Protocol):
+    """What messages need of a `Group`: the one that they are sent in, or a route's own."""
 
-    reason: str
-    unreachable: tuple[str, ...] = ()  # the hosts to blame, which a reform must hear of
-    departure: Departure = Departure.NONE
-    cause: Cause | None = None  # None if it is this process's own doing
+    rank: int
+    size: int
+    generation: int
+    ranks: tuple[int, ...]
+    members: tuple[int, ...]
+    hosts: tuple[str, ...]
+    _channel: Channel
+    _family: Family
+
+    @property
+    def start(self) -> Calls: ...
+    @property
+    def arrival_timeout_s(self) -> float: ...
+    def empty(self, shape: int, dtype: Any) -> np.ndarray: ...
+    def abort(self, reason: str) -> None: ...
+    def close(self) -> None: ...
+    def _abort(self, reason: str, cause: Cause | None) -> None: ...
+    def _open_route(self, name: str, source: int, target: int, timeout_s: float) -> Ranks: ...
+
+
+class Dispatcher(Protocol):
+    """What a route needs of its group's `Pairs`."""
+
+    group: Ranks
+    failure: str | None
+
+    def name(self, rank: int) -> str: ...
+    def route_name(self, peer: int, incoming: bool) -> str: ...
+    def listens_to(self, peer: int) -> bool: ...
+    def act(self, route: Route, action: Callable[[], object], even_if_failed: bool) -> None: ...
+    def when_unlocked(self, action: Callable[[], object]) -> None: ...
+    def arrived(self, source: int, tag: int, payload: np.ndarray, receipt: Receipt) -> None: ...
+    def end(self, transfer: Transfer, outcome: Receipt) -> None: ...
+    def doubt(
+        self, route: Route, number: int, tag: int, payload: np.ndarray, failure: Failure
+    ) -> None: ...
 
 
 class Forecast:
@@ -93,7 +123,7 @@ class Frames:
 class Route:
     """One end of a route. It moves one message at a time, and only inside `Pairs.act`."""
 
-    def __init__(self, pairs: Pairs, peer: int, incoming: bool) -> None:
+    def __init__(self, pairs: Dispatcher, peer: int, incoming: bool) -> None:
         self.peer, self.incoming = peer, incoming
         self.queue: deque[Transfer] = deque()  # the sends
         self.busy = False  # with a message

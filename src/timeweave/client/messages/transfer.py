@@ -3,26 +3,34 @@
 from __future__ import annotations
 
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, NamedTuple
+from typing import Any, NamedTuple, Protocol, TypeAlias
 
 import numpy as np
 
 from timeweave.client.session.bell import Bell
 from timeweave.client.session.entry import tries_from_entry
-from timeweave.client.session.errors_met import Way
-from timeweave.client.session.pending import Notifier, Receipt
-from timeweave.client.subgroups.family import Family
+from timeweave.client.session.errors_met import Book, Way
+from timeweave.client.session.ledger import OpenCall
+from timeweave.client.session.pending import Notifier, Owner, Receipt
 from timeweave.errors import CollectiveError, OutcomeUnknown
-
-if TYPE_CHECKING:
-    from timeweave.client.buffers.hazards import Use
-    from timeweave.client.group import Group
-    from timeweave.client.messages.pairs import Pairs
-    from timeweave.client.messages.route import Failure
-    from timeweave.client.session.channel import Channel
+from timeweave.model.cause import Cause
+from timeweave.model.membership import Departure
 
 CHECK_S = 0.25
+
+
+Use: TypeAlias = "OpenCall | Transfer"  # of a buffer
+
+
+class Failure(NamedTuple):
+    """Why a route has ended, or all of a process's messages."""
+
+    reason: str
+    unreachable: tuple[str, ...] = ()  # the hosts to blame, which a reform must hear of
+    departure: Departure = Departure.NONE
+    cause: Cause | None = None  # None if it is this process's own doing
 
 
 class _Message(NamedTuple):
@@ -34,7 +42,7 @@ class _Message(NamedTuple):
 class Unreceived(_Message):
     """A message whose send counts, and which no receive took before the group failed."""
 
-    subgroup: Group | None = None  # the closed one that it was sent in, if a parent hands it over
+    subgroup: Any = None  # the closed `Group` that it was sent in, if a parent hands it over
 
 
 @dataclass(eq=False, slots=True)
@@ -48,11 +56,36 @@ class Arrival:
     is_taken: bool = False  # by a receive whose array is still in use
 
 
+class _Hazards(Protocol):
+    running_callbacks: set[object]
+
+    def remove(self, transfer: Transfer) -> None: ...
+    def mark(self, outs: list[np.ndarray], spared: list[np.ndarray]) -> None: ...
+
+
+class Carrier(Book, Protocol):
+    """What a transfer needs of its group's `Pairs`."""
+
+    @property
+    def numbers(self) -> Iterator[int]: ...
+    @property
+    def hazards(self) -> _Hazards: ...
+    @property
+    def _channel(self) -> Owner: ...
+    def name(self, rank: int) -> str: ...
+    def check(self, transfer: Transfer, waited_since_s: float | None) -> None: ...
+    def meet(self, transfer: Transfer) -> None: ...
+    def note_seen(self, number: int) -> None: ...
+    def note_raised_at(self, number: float) -> None: ...
+    def note_blocked(self, transfer: Transfer, since_s: float) -> None: ...
+    def abort_for(self, interruption: BaseException) -> None: ...
+
+
 class Transfer(Notifier):
     """A send or a receive in flight. Until it is done, leave its array alone."""
 
     def __init__(
-        self, pairs: Pairs, array: np.ndarray, peer: int | None, tag: int, incoming: bool
+        self, pairs: Carrier, array: np.ndarray, peer: int | None, tag: int, incoming: bool
     ) -> None:
         super().__init__()
         self.array, self.tag, self.incoming = array, tag, incoming
@@ -80,12 +113,12 @@ class Transfer(Notifier):
         return self
 
     @property
-    def _channel(self) -> Channel:
+    def _channel(self) -> Owner:
         return self._pairs._channel
 
     @property
-    def _family(self) -> Family:
-        return self._pairs.group._family
+    def _family(self) -> object:
+        return self._channel._family
 
     @property
     def _running(self) -> set[object]:
@@ -168,8 +201,7 @@ class Transfer(Notifier):
 
     def _abort_for(self, interruption: BaseException) -> None:
         self._pairs.note_raised_at(self.number)
-        self._pairs.group.abort(f"interrupted by {type(interruption).__name__}")
-        self._pairs.interrupt(interruption)
+        self._pairs.abort_for(interruption)
 
     def finish(self, outcome: Receipt | CollectiveError) -> None:
         """For the group's own use."""

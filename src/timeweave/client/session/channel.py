@@ -19,7 +19,7 @@ import os
 import threading
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from enum import Enum
 from queue import Empty, SimpleQueue
 from typing import TypeVar
@@ -211,6 +211,11 @@ class Channel:
         """Whether it is known that the first open call waits for no rank."""
         calls = self.ledger.open.copy()
         return bool(calls) and self.phase is RUNNING and self._all_called >= calls[0].first_step
+
+    @property
+    def called_s(self) -> float:
+        """When the first open call was made."""
+        return self._deadline.called_s
 
     def would_know_of_a_call(self, by_s: float) -> bool:
         """Whether `all_have_called` would say so by now, had they by then."""
@@ -646,12 +651,16 @@ class Channel:
             waiting |= blocked
         for key, ids in absent:
             if channel := waiting.get(key):
-                is_route = family_of(channel.seat.first.group)  # whose numbers nobody sees
-                members = (channel._ancestors()[0] if is_route else channel).seat.members
-                what = f"waited for {name_ranks(map(members.index, ids))}, which reformed"
-                what += f" the parent group instead, since that had failed: {self.failure}"
-                channel.abort(f"aborted: it {what}" if is_route else what, cause=self.cause)
+                channel.abort_for_reform(ids, str(self.failure), self.cause)
         return is_in_time
+
+    def abort_for_reform(self, ids: Iterable[int], failure: str, cause: Cause | None) -> None:
+        """This subgroup waits for ranks that have gone to the reform of a parent that failed."""
+        is_route = family_of(self.seat.first.group)  # whose numbers nobody sees
+        members = (self._ancestors()[0] if is_route else self).seat.members
+        what = f"waited for {name_ranks(map(members.index, ids))}, which reformed"
+        what += f" the parent group instead, since that had failed: {failure}"
+        self.abort(f"aborted: it {what}" if is_route else what, cause=cause)
 
     def _serve(self) -> ipc.Failed | None:
         """Read whenever no caller does. Returns the verdict, if any, still holding `_reading`."""

@@ -14,14 +14,12 @@ That then stands beside these, and never in their place.
 from __future__ import annotations
 
 from collections.abc import Sequence
-from typing import TYPE_CHECKING, NamedTuple, cast
+from typing import NamedTuple, cast
 
 from timeweave.client.session.doubt import NOBODY_KNOWS, Doubt, Unknown, last_unwritten
 from timeweave.client.session.errors_met import Book, Entry
 from timeweave.client.session.ledger import Ledger
-
-if TYPE_CHECKING:
-    from timeweave.client.messages.pairs import Pairs
+from timeweave.client.subgroups.descendants import Messages
 
 DIFFERING = "the program may mean several calls, and only some count: ask each one's error"
 NONE_RAISED = "none raised here, and the program may mean a call that counts or one that does not"
@@ -36,7 +34,7 @@ class Meant(NamedTuple):
     gave_up: bool = False
 
     @classmethod
-    def find(cls, books: Sequence[tuple[Ledger, Pairs]], gave_up: bool) -> Meant:
+    def find(cls, books: Sequence[tuple[Ledger, Messages]], gave_up: bool) -> Meant:
         """`books` are the group's, and then its subgroups'."""
         met = books[0][0].met
         entries = met.in_question()

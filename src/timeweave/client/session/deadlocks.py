@@ -15,18 +15,16 @@ import time
 import weakref
 from collections.abc import Callable, Iterable
 from signal import getsignal, valid_signals
-from typing import TYPE_CHECKING
+from typing import Protocol, cast
 
 from msgspec.structs import replace
 
-from timeweave.client.subgroups.offspring import key_of
+from timeweave.client.buffers.hazards import Hazards
+from timeweave.client.session.joining import Seat
+from timeweave.client.session.pending import Notifier, Pending
+from timeweave.client.subgroups.offspring import Child, key_of
 from timeweave.model.cause import Cause
 from timeweave.remote.rendezvous import STUCK_EVERY_S, Stuck, family_of, launch_name
-
-if TYPE_CHECKING:
-    from timeweave.client.messages.pairs import Pairs
-    from timeweave.client.session.channel import Channel
-    from timeweave.client.session.pending import Notifier, Pending
 
 STUCK_S = 10.0
 ANY_STEP = 1 << 60
@@ -41,8 +39,24 @@ SETTLING = "timeweave.client.torch.ordering.work"  # this module's callbacks onl
 # Nor do these modules' handlers of signals. Those of asyncio need its loop, and so a thread.
 HARMLESS_HANDLERS = "_signal", "asyncio.", "torch.utils.data."
 
+
+class Waiter(Child, Protocol):
+    """What this module needs of a channel."""
+
+    hazards: Hazards
+
+    @property
+    def seat(self) -> Seat: ...
+    def abort(self, what_it_did: str, *, cause: Cause | None) -> None: ...
+
+
+class _Messages(Protocol):
+    @property
+    def may_call(self) -> bool: ...
+
+
 # Once PyTorch's backend is in use, this is `client.torch.ordering.idle_threads.idle_threads`.
-backends_idle_threads: Callable[[Channel], set[int | None] | None] | None = None
+backends_idle_threads: Callable[[Waiter], set[int | None] | None] | None = None
 
 
 def module_of(thread: threading.Thread) -> str:
@@ -68,21 +82,21 @@ class Waits:
     """One launch's, in one process."""
 
     def __init__(self) -> None:
-        self._channels = weakref.WeakValueDictionary[int, "Channel"]()
-        self.pairs = weakref.WeakValueDictionary[int, "Pairs"]()
+        self._channels = weakref.WeakValueDictionary[int, Waiter]()
+        self.pairs = weakref.WeakValueDictionary[int, _Messages]()
         self.latest: tuple[weakref.ref[Pending], int, float] | None = None  # thread, and start
         self._due_s = 0.0
         self._told: Stuck | None = None
 
-    def add(self, channel: Channel) -> None:
+    def add(self, channel: Waiter) -> None:
         self._channels[_key(channel)] = channel
 
-    def look(self, channel: Channel) -> None:
+    def look(self, channel: Waiter) -> None:
         """Now and then, while that has a call open. It does not block."""
-        if (wait := self.latest) and (pending := wait[0]()) and pending._channel is channel:
+        if (wait := self.latest) and (pending := wait[0]()) and pending.is_of(channel):
             self.tell(channel, pending, *wait[1:])
 
-    def tell(self, channel: Channel, pending: Notifier, thread: int, since_s: float) -> None:
+    def tell(self, channel: Waiter, pending: Notifier, thread: int, since_s: float) -> None:
         """If it is time to. That thread is blocked behind the channel's first open call."""
         now_s, step = time.monotonic(), channel.ledger.committed + 1
         if now_s < max(since_s + STUCK_S, self._due_s) or channel.all_have_called:
@@ -102,7 +116,7 @@ class Waits:
             with contextlib.suppress(RuntimeError):
                 _thread.start_new_thread(_ask, (channel, stuck))
 
-    def withdraw(self, channel: Channel) -> None:
+    def withdraw(self, channel: Waiter) -> None:
         """That has failed, so its wait is over. The rest of a ring that ended it must fail too."""
         told = self._told
         if told and told.group == _key(channel) and channel.ledger.cause.kind != "mismatch":
@@ -111,19 +125,19 @@ class Waits:
                 _thread.start_new_thread(_tell, (channel, free))
 
 
-def _find_ring(channel: Channel, stuck: Stuck) -> tuple[int, ...]:
+def _find_ring(channel: Waiter, stuck: Stuck) -> tuple[int, ...]:
     has_ended = channel.failure or channel.ledger.committed >= stuck.step
     return () if has_ended else _tell(channel, stuck)
 
 
-def _tell(channel: Channel, stuck: Stuck) -> tuple[int, ...]:
+def _tell(channel: Waiter, stuck: Stuck) -> tuple[int, ...]:
     seat = channel.seat
     request = replace(seat.request(seeks_ring=True, stuck=stuck), first_members=(), first_hosts=())
     request = replace(request, group=launch_name(request.group))
     return seat.new_joiner().ask_once(request, STUCK_EVERY_S).ring
 
 
-def _ask(channel: Channel, stuck: Stuck) -> None:
+def _ask(channel: Waiter, stuck: Stuck) -> None:
     """A wait may have ended since it was told of, so all of a ring's must be told of again."""
     if not _find_ring(channel, stuck):
         return
@@ -138,23 +152,23 @@ def _ask(channel: Channel, stuck: Stuck) -> None:
         )
 
 
-def _key(channel: Channel) -> int:
+def _key(channel: Waiter) -> int:
     first = channel.seat.first
     return key_of(f"{first.group} {first.launch} {first.generation}")
 
 
-def _is_route(channel: Channel) -> bool:
+def _is_route(channel: Waiter) -> bool:
     return bool(family_of(channel.seat.first.group))
 
 
-def _last_called(channel: Channel) -> int:
+def _last_called(channel: Waiter) -> int:
     """A busy route goes on to further steps by itself."""
     if not (calls := channel.ledger.open.copy()):
         return channel.ledger.committed
     return ANY_STEP if _is_route(channel) else calls[-1].last_step
 
 
-def _is_alone(thread: int, channel: Channel) -> bool:
+def _is_alone(thread: int, channel: Waiter) -> bool:
     idle = backends_idle_threads(channel) if backends_idle_threads else set()
     if idle is None:
         return False
@@ -162,4 +176,4 @@ def _is_alone(thread: int, channel: Channel) -> bool:
     if any(it.startswith(BACKEND) or not it.startswith((OWN, *HARMLESS)) for it in others):
         return False
     calls = (each.pending for each in channel.hazards.calls.copy())
-    return not any(has_callback(each) for each in calls if not _is_route(each._channel))
+    return not any(has_callback(it) for it in calls if not _is_route(cast(Waiter, it._channel)))

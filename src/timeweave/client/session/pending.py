@@ -13,16 +13,12 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import partial
 from math import inf
-from typing import TYPE_CHECKING, Any, Self
+from typing import Any, Protocol, Self
 
+from timeweave.client.session.doubt import Doubt
 from timeweave.client.session.entry import tries_from_entry
-from timeweave.client.session.errors_met import Way
+from timeweave.client.session.errors_met import Book, Way
 from timeweave.errors import CollectiveError, OutcomeUnknown, TimeweaveError
-
-if TYPE_CHECKING:
-    from timeweave.client.session.channel import Channel
-    from timeweave.client.session.doubt import Doubt
-    from timeweave.client.subgroups.family import Family
 
 log = logging.getLogger(__name__)
 
@@ -71,8 +67,36 @@ def _is_calling_back() -> bool:
 
 
 # For each family under `run`: the callbacks that have yet to return, with their calls.
-owed_callbacks: weakref.WeakKeyDictionary[Family, dict[object, Notifier]]
+owed_callbacks: weakref.WeakKeyDictionary[Any, dict[object, Notifier]]
 owed_callbacks = weakref.WeakKeyDictionary()
+
+
+class Numbering(Book, Protocol):
+    """What a handle reads and notes in its group's ledger."""
+
+    seen: float
+    awaited: float
+
+    def step_of(self, number: float) -> float: ...
+    def note_raised(self, step: float) -> None: ...
+
+
+class _Callbacks(Protocol):
+    running_callbacks: set[object]
+
+
+class Owner(Protocol):
+    """What a handle needs of its channel."""
+
+    @property
+    def ledger(self) -> Numbering: ...
+    @property
+    def hazards(self) -> _Callbacks: ...
+    @property
+    def _family(self) -> object: ...
+    def check_process(self) -> None: ...
+    def wait_for(self, pending: Pending, timeout_s: float | None) -> None: ...
+    def abort(self, what_it_did: str) -> None: ...
 
 
 class Notifier:
@@ -93,7 +117,7 @@ class Notifier:
         self._starter = threading.get_ident()
 
     @property
-    def _family(self) -> Family:
+    def _family(self) -> object:
         raise NotImplementedError
 
     @property
@@ -171,13 +195,13 @@ class Notifier:
 class Pending(Notifier):
     """A call in flight. Until it is done, leave its buffers alone."""
 
-    def __init__(self, channel: Channel) -> None:
+    def __init__(self, channel: Owner) -> None:
         self._channel, self._starter = channel, threading.get_ident()
         self.outcome, self.callbacks = None, []  # in place of a call, on every call's path
         self.number: float = inf  # in its ledger, for the group's own use
 
     @property
-    def _family(self) -> Family:
+    def _family(self) -> object:
         return self._channel._family
 
     @property
@@ -188,6 +212,10 @@ class Pending(Notifier):
     def step(self) -> float:
         """For the group's own use. A call that has failed counts if this step does."""
         return self._channel.ledger.step_of(self.number)
+
+    def is_of(self, channel: object) -> bool:
+        """For the group's own use."""
+        return self._channel is channel
 
     def done(self) -> bool:
         if isinstance(outcome := self.outcome, CollectiveError):

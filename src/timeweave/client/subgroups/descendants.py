@@ -7,20 +7,29 @@ of its latest subgroups, closed ones too. No I/O.
 from __future__ import annotations
 
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple, Protocol
 
 from xxhash import xxh3_64_intdigest
 
+from timeweave.client.messages.transfer import Unreceived
 from timeweave.client.session.errors_met import Book
 from timeweave.client.session.ledger import Ledger
 from timeweave.model.membership import Membership
 from timeweave.remote.rendezvous import Message, Question, SubgroupProgress
 
-if TYPE_CHECKING:
-    from timeweave.client.messages.pairs import Pairs
-
 MAX_ENDED = 32  # generations that are remembered after their end
 MAX_REPORTED = 128
+
+
+class Messages(Book, Protocol):
+    """What a reform needs of a group's `Pairs`."""
+
+    @property
+    def has_unreceived(self) -> bool: ...
+    def unseen(self) -> list[float]: ...
+    def doubts(self) -> tuple[Message, ...]: ...
+    def questions(self) -> tuple[Question, ...]: ...
+    def settle_by(self, steps: Mapping[int, int]) -> tuple[Unreceived, ...]: ...
 
 
 class Descendant(NamedTuple):
@@ -48,19 +57,19 @@ class Descendants:
     def __init__(self) -> None:
         self._known: dict[Descendant, set[str]] = {}  # oldest first, with the parents that asked
         self._tidy_at = 2 * MAX_ENDED
-        self._closed: dict[Pairs, str] = {}  # with the names of their groups
+        self._closed: dict[Messages, str] = {}  # with the names of their groups
 
-    def bequeath(self, group: str, pairs: Pairs) -> None:
+    def bequeath(self, group: str, pairs: Messages) -> None:
         """A closed subgroup cannot reform, so a parent must settle and hand over its messages."""
         if pairs.has_unreceived or pairs.doubts():
             self._closed[pairs] = group
         if pairs.doubts():
             self.forget([e for e in self._closed.copy() if not e.has_unreceived][:-MAX_ENDED])
 
-    def closed_below(self, group: str) -> list[Pairs]:
+    def closed_below(self, group: str) -> list[Messages]:
         return [each for each, name in self._closed.copy().items() if name.startswith(f"{group}/")]
 
-    def forget(self, settled: Iterable[Pairs]) -> None:
+    def forget(self, settled: Iterable[Messages]) -> None:
         for each in settled:
             self._closed.pop(each, None)
 

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import sys
-from typing import TYPE_CHECKING
+from typing import Any
 
 from timeweave.client.session.deadlocks import Waits
 from timeweave.client.session.errors_met import Errors
@@ -11,16 +11,13 @@ from timeweave.client.subgroups.descendants import Descendants
 from timeweave.client.subgroups.standstill import Standstill
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 
-if TYPE_CHECKING:
-    from timeweave.client.group import Group
-
 
 class Family:
     def __init__(self) -> None:
         self.errors: Errors = {}  # that the program has seen
         self.descendants, self.standstill = Descendants(), Standstill()
         self.waits = Waits()
-        self.apart: set[Group] = set()  # the open subgroups that no parent lists
+        self.apart: set[Any] = set()  # the open `Group`s that no parent lists
         self.handled_at_connect = sys.exception()  # which is therefore no reason for a reform
         self.has_aborted = False  # some group, and has begun no call since
         self.is_under_run = False  # so the program may not reform

@@ -10,15 +10,38 @@ A reform is told the same, so that nobody waits in a subgroup for a rank that wi
 from __future__ import annotations
 
 from collections.abc import Collection, Iterable
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from xxhash import xxh3_64_intdigest
 
+from timeweave.client.session.ledger import Ledger
+from timeweave.model.cause import Cause
 from timeweave.model.membership import Membership
 from timeweave.remote.rendezvous import MAX_UNUSED, family_of
 
-if TYPE_CHECKING:
-    from timeweave.client.session.channel import Channel
+
+class _Place(Protocol):
+    first: Membership
+
+    @property
+    def members(self) -> tuple[int, ...]: ...
+
+
+class Child(Protocol):
+    """What a parent group sees of a subgroup's channel."""
+
+    ledger: Ledger
+    failure: str | None
+
+    @property
+    def seat(self) -> _Place: ...
+    @property
+    def is_new_subgroup(self) -> bool: ...
+    @property
+    def all_have_called(self) -> bool: ...
+    @property
+    def called_s(self) -> float: ...
+    def abort_for_reform(self, ids: Iterable[int], failure: str, cause: Cause | None) -> None: ...
 
 
 def key_of(name: str) -> int:
@@ -29,7 +52,7 @@ class Offspring:
     def __init__(self, first: Membership) -> None:
         self._base = first
         self._begun: dict[int, Membership] = {}  # by key: the base that some rank has used
-        self._unused: dict[int, Channel | None] = {}  # None before it opens, and once it has ended
+        self._unused: dict[int, Child | None] = {}  # None before it opens, and once it has ended
         self._too_many, self._tidy_at = False, 1
 
     def reserve(self, name: str) -> int:
@@ -53,7 +76,7 @@ class Offspring:
         agents = zip(old.members, self._base.members, strict=True)
         return any(then != now for then, now in agents if now.host in hosts)
 
-    def add(self, key: int, channel: Channel) -> None:
+    def add(self, key: int, channel: Child) -> None:
         if key in self._unused:
             self._unused[key] = channel
 
@@ -82,7 +105,7 @@ class Offspring:
             self._begun = dict.fromkeys(begun, self._base) | self._begun
             self._base = resumed
 
-    def waiting(self) -> dict[int, Channel]:
+    def waiting(self) -> dict[int, Child]:
         """Those with a first call open. Routes hear from the agents that the other end has gone."""
         return {
             key: channel

@@ -13,23 +13,20 @@ import time
 import weakref
 from collections.abc import Iterable, Mapping
 from math import inf
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
-from timeweave.client.subgroups.offspring import key_of
+from timeweave.client.subgroups.offspring import Child, key_of
 from timeweave.remote.rendezvous import lineage
-
-if TYPE_CHECKING:
-    from timeweave.client.session.channel import Channel
 
 PATIENCE_S = 5.0  # for another thread of a reforming process to make the call
 LONGEST_POLL_S = 20.0  # a thread that waits for no longer may be about to reform too
 
 
-def _key(channel: Channel, step: int) -> int:
+def _key(channel: Child, step: int) -> int:
     return key_of(f"step {step} of {channel.seat.first.group}")
 
 
-def called_steps(channels: Iterable[Channel]) -> tuple[int, ...]:
+def called_steps(channels: Iterable[Child]) -> tuple[int, ...]:
     return tuple(
         _key(each, step)
         for each in channels
@@ -39,7 +36,7 @@ def called_steps(channels: Iterable[Channel]) -> tuple[int, ...]:
 
 
 class _Wait(NamedTuple):
-    steps: list[tuple[weakref.ref[Channel], float]]
+    steps: list[tuple[weakref.ref[Child], float]]
     since_s: float
     until_s: float
 
@@ -48,13 +45,13 @@ class Standstill:
     def __init__(self) -> None:
         self._thread, self._wait = threading.get_ident(), _Wait([], 0.0, 0.0)
 
-    def note(self, steps: Mapping[Channel, float], since_s: float, for_s: float = inf) -> None:
+    def note(self, steps: Mapping[Child, float], since_s: float, for_s: float = inf) -> None:
         """The calling thread is blocked until one of these steps has ended, or for that long."""
         if for_s > LONGEST_POLL_S and threading.get_ident() == self._thread:
             weak = [(weakref.ref(channel), step) for channel, step in steps.items()]
             self._wait = _Wait(weak, since_s, since_s + for_s)
 
-    def below(self, parent: str) -> dict[int, Channel]:
+    def below(self, parent: str) -> dict[int, Child]:
         """The subgroups of that parent in which the thread has long waited for a call, by key.
 
         A call in any one of them would let it go on.
@@ -64,7 +61,7 @@ class Standstill:
             if not (channel := reference()) or parent not in lineage(channel.seat.first.group)[:-1]:
                 return {}
             is_open = channel.ledger.open and channel.ledger.committed < step
-            due_s = max(wait.since_s, channel._deadline.called_s) + PATIENCE_S
+            due_s = max(wait.since_s, channel.called_s) + PATIENCE_S
             if not (is_open and due_s < now_s < wait.until_s) or channel.all_have_called:
                 return {}
             found[_key(channel, channel.ledger.committed + 1)] = channel

@@ -38,7 +38,7 @@ from timeweave.model.share import Share, share_of
 from timeweave.model.topology import Topology
 from timeweave.model.topology_file import decode_topology
 from timeweave.model.workload import WIDE_HOSTS, Workload
-from timeweave.plan import api
+from timeweave.plan import api, warm
 from timeweave.plan.forest.cutting import is_wide
 from timeweave.plan.options import Options
 from timeweave.protocol.cutter import DEAD_BYTES_PER_S, SliceCutter, as_agents_run_it
@@ -277,7 +277,7 @@ def _reply_to(request: bytes) -> tasks.Reply:
 
 def main() -> None:
     set_up_logs(process="planner")
-    nursery.serve(api.warm_up, lambda request: msgspec.msgpack.encode(_reply_to(request)))
+    nursery.serve(warm.warm_up, lambda request: msgspec.msgpack.encode(_reply_to(request)))
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ from timeweave.model import hostlist
 from timeweave.model.documents import require, unknown
 from timeweave.model.importers.tiers import Tiers
 from timeweave.model.topology import Host, Link, Switch, Topology
-from timeweave.model.topology_file import check_topology
+from timeweave.model.topology_checks import check_topology
 
 Kind = Literal["host", "uplink"]
 

@@ -16,7 +16,7 @@ import contextlib
 import threading
 import time
 from math import inf
-from typing import TYPE_CHECKING, NamedTuple
+from typing import Any, NamedTuple
 
 import torch
 
@@ -30,13 +30,10 @@ from timeweave.client.torch.backend.probes import PATIENCE_S
 from timeweave.client.torch.interop.exiting import Watcher
 from timeweave.client.torch.ordering.order import open_calls
 from timeweave.client.torch.ordering.waiting_thread import POLL_S
-from timeweave.client.torch.ordering.work import Work
+from timeweave.client.torch.ordering.work import Owner, Work
 from timeweave.errors import TimeweaveError
 from timeweave.model.cause import Cause
 from timeweave.remote.rendezvous import launch_name
-
-if TYPE_CHECKING:
-    from timeweave.client.torch.backend.runner import Runner
 
 GRACE_S = 20.0
 LEAST_GRACE_S = 2.0  # after the error, which may itself have taken 20 s
@@ -52,7 +49,7 @@ class _Mark(NamedTuple):
     due_s: float
 
 
-_Marks = dict["Runner | None", tuple[_Mark, ...]]  # None stands for the groups not yet made
+_Marks = dict["Owner | None", tuple[_Mark, ...]]  # None stands for the groups not yet made
 
 
 class _Knowledge(NamedTuple):
@@ -60,17 +57,17 @@ class _Knowledge(NamedTuple):
 
     lost: frozenset[int | str] = frozenset()
     seen_s: float = -inf
-    counts: dict[Runner, int] = {}  # noqa: RUF012, as it is never changed
+    counts: dict[Owner, int] = {}  # noqa: RUF012, as it is never changed
 
 
 class Alarms:
     """One launch's, in one process. Causes hold the launch's rank ids."""
 
-    def __init__(self, kin: dict[Runner, str], launch: Group) -> None:
+    def __init__(self, kin: dict[Any, str], launch: Group) -> None:
         self._kin, self._identity = kin, launch._identity
         self._unmade = f"{launch_name(launch._request.group)}/"
         self._marks: _Marks = {}
-        self._counts: dict[Runner, int] = {}  # of their calls, when the marks were last checked
+        self._counts: dict[Owner, int] = {}  # of their calls, when the marks were last checked
         self._known: dict[threading.Thread, _Knowledge] = {}
         self._started, self._lock = threading.Lock(), threading.RLock()
 
@@ -101,7 +98,7 @@ class Alarms:
                 lost = known | _lost(cause)
                 self._known[thread] = _Knowledge(lost, time.monotonic(), self._counts)
 
-    def loss_in(self, runner: Runner) -> Cause | None:
+    def loss_in(self, runner: Owner) -> Cause | None:
         """The latest that this rank has met since its last call in that group."""
         marks = self._withdraw().get(runner) if self._marks else None
         return marks[-1].cause if marks else None
@@ -112,7 +109,7 @@ class Alarms:
         for runner in self._kin.copy():
             group = runner.group
             if set(cause.ranks) & set(group._pairs.cause.ranks) & set(group.members):
-                latest_s = now_s - runner.silence_s * (cause.kind == "silent")
+                latest_s = now_s - group._request.silence_s * (cause.kind == "silent")
                 dates_s.append(min(group._channel.fault_s, latest_s))
         return min(dates_s, default=now_s - GRACE_S)
 
@@ -206,5 +203,5 @@ def _lost(cause: Cause) -> frozenset[int | str]:
     return frozenset(cause.ranks or cause.hosts)
 
 
-def _count(runner: Runner) -> int:
+def _count(runner: Owner) -> int:
     return runner.log.collectives + runner.log.messages

@@ -10,13 +10,13 @@ from torch.distributed import distributed_c10d as c10d
 
 from timeweave.client.buffers.arguments import RefusedCall
 from timeweave.client.session.environment import read_timeout
-from timeweave.client.torch import NAME, Options, priority_in
 from timeweave.client.torch.backend.devices import MixedProcessGroup
 from timeweave.client.torch.backend.launching import launch
 from timeweave.client.torch.backend.process_group import TimeweaveProcessGroup
 from timeweave.client.torch.backend.runner import Runner
 from timeweave.client.torch.interop import through_cpp
 from timeweave.client.torch.interop.compiling import register_kernels
+from timeweave.client.torch.options import NAME, Options, priority_in
 from timeweave.errors import InputError
 
 

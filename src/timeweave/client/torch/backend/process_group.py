@@ -21,7 +21,6 @@ from torch import Tensor
 from torch._C._distributed_c10d import Backend
 
 from timeweave.client.group import Group
-from timeweave.client.torch import NAME, priority_in
 from timeweave.client.torch.backend import sparse, terms
 from timeweave.client.torch.backend.collectives import Collectives, Part, Row
 from timeweave.client.torch.backend.durations import Duration, as_timedelta
@@ -33,6 +32,7 @@ from timeweave.client.torch.backend.terms import describe
 from timeweave.client.torch.interop import dispatcher
 from timeweave.client.torch.interop.compiling import never_compiled
 from timeweave.client.torch.interop.observers import Hook, Observers
+from timeweave.client.torch.options import NAME, priority_in
 from timeweave.client.torch.ordering.operands import Tensors
 from timeweave.client.torch.ordering.work import Work
 from timeweave.errors import CollectiveError, InputError

@@ -30,7 +30,7 @@ from timeweave.client.torch.ordering import entering, registry
 from timeweave.client.torch.ordering.entering import enters
 from timeweave.client.torch.ordering.operands import Operands, Tensors
 from timeweave.client.torch.ordering.order import Order, admit
-from timeweave.client.torch.ordering.work import Work, loss_of
+from timeweave.client.torch.ordering.work import Owner, Work, loss_of
 from timeweave.errors import CollectiveError, InputError
 from timeweave.model.cause import Cause
 from timeweave.remote.rendezvous import name_ranks, renumber
@@ -70,7 +70,7 @@ class Runner:
         self.calls = Collectives(group, local or copy(group.start), ranks)  # a copy, to label
         self._awaited = Collectives(group, local or copy(group.awaited), ranks)
         self.rank = self.calls.rank
-        self._names = [self.global_ranks[rank] for rank in ranks]
+        self.names = [self.global_ranks[rank] for rank in ranks]
         self.lookouts = Lookouts(group)
         self.timeouts = Timeouts(group, self.order, timeout)
 
@@ -101,7 +101,7 @@ class Runner:
         if group is None:
             return None
         numbers = {self.group.members[place]: number for number, place in enumerate(places)}
-        names = [self._names[place] for place in places]
+        names = [self.names[place] for place in places]
         runner = Runner(group, [numbers[member] for member in group.members], names, timeout)
         runner.kin, self.kin[runner] = self.kin, name
         runner.alarms, runner._launch = self.alarms, self._launch
@@ -295,8 +295,8 @@ class Runner:
     def break_after(self, error: Exception) -> NoReturn:
         self.break_for(self.group.failure or f"{EARLIER_CALL} failed: {error}", self._loss(error))
 
-    def break_behind(self, other: Runner, timeout_s: float) -> NoReturn:
-        among = name_ranks(other._names)
+    def break_behind(self, other: Owner, timeout_s: float) -> NoReturn:
+        among = name_ranks(other.names)
         self.break_for(f"late: {EARLIER_CALL}, among {among}, did not end within {timeout_s:g} s")
 
     def tell_others(self, error: Exception) -> None:
@@ -308,16 +308,16 @@ class Runner:
         """What PyTorch's caller is told. It names global ranks."""
         group = self.group
         if not isinstance(error, CollectiveError):
-            own = Cause("aborted", (self._names[group.rank],), (group.hosts[group.rank],))
+            own = Cause("aborted", (self.names[group.rank],), (group.hosts[group.rank],))
             return RefusedCall(f"rank {own.ranks[0]} cannot make this call: {error}").with_fields(
                 own
             )
         own_words, mark, quoted = without_reform(str(error)).partition(EARLIER_CALL)
-        text = renumber(own_words, self._names) + mark + quoted
+        text = renumber(own_words, self.names) + mark + quoted
         if text.startswith("late"):
             text += f"; the process group's timeout is {self.timeout.total_seconds():g} s"
         explained = type(error)(text).with_fields(group._pairs.cause)
-        names = self._launch | dict(zip(group.members, self._names, strict=True))
+        names = self._launch | dict(zip(group.members, self.names, strict=True))
         explained.ranks = tuple(sorted(names[rank] for rank in explained.ranks if rank in names))
         if loss := self._loss(explained):
             self.alarms.meet(loss, text)

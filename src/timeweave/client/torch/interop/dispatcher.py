@@ -4,16 +4,14 @@ from __future__ import annotations
 
 import itertools
 from collections.abc import Callable, Iterable, Sequence
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import torch
 from torch import Tensor
 from torch._subclasses import FakeTensor
 
+from timeweave.client.torch.ordering.work import Work
 from timeweave.errors import InputError
-
-if TYPE_CHECKING:
-    from timeweave.client.torch.ordering.work import Work
 
 Swap = Callable[[Sequence[Tensor]], list[Tensor]]
 

@@ -17,7 +17,7 @@ import torch
 import torch.distributed as dist
 from torch.distributed import distributed_c10d as c10d
 
-from timeweave.client.torch import NAME
+from timeweave.client.torch.options import NAME
 
 
 def install() -> None:

@@ -24,7 +24,7 @@ import torch
 from torch import Tensor
 from torch.autograd import profiler
 
-from timeweave.client.torch import NAME
+from timeweave.client.torch.options import NAME
 
 MAX_FRAMES = 16
 FIRST_GROUP_ID = 1 << 16  # clear of the numbers that PyTorch gives its own backends' groups

@@ -14,7 +14,7 @@ from torch.distributed.fsdp import FSDPModule
 from torch.distributed.pipelining import schedules
 from torch.nn.parallel import DistributedDataParallel
 
-from timeweave.client.torch import NAME
+from timeweave.client.torch.options import NAME
 from timeweave.errors import InputError
 
 

@@ -19,10 +19,7 @@ import time
 from collections.abc import Callable
 from functools import wraps
 from traceback import walk_stack
-from typing import TYPE_CHECKING, Any, TypeVar, cast
-
-if TYPE_CHECKING:
-    from timeweave.client.torch.backend.runner import Runner
+from typing import Any, Protocol, TypeVar, cast
 
 F = TypeVar("F", bound=Callable[..., Any])
 
@@ -30,8 +27,14 @@ SPARE_OBJECTS = 1000  # that a call may make before a collection is due; most ma
 NESTED_WAIT_S = 1.0
 
 
+class Entered(Protocol):
+    """A process group's `Runner`."""
+
+    pid: int
+
+
 class _Thread(threading.local):
-    inside: tuple[Runner, ...] = ()
+    inside: tuple[Entered, ...] = ()
     gave_up_s = -math.inf
 
     def __init__(self) -> None:
@@ -69,7 +72,7 @@ def aside(action: Callable[[], object]) -> None:
     threading.Thread(target=action, name="timeweave-aside", daemon=True).start()
 
 
-def may_enter(runner: Runner) -> bool:
+def may_enter(runner: Entered) -> bool:
     """A forked child has none of the group's threads, and may have inherited a held lock."""
     return runner not in _thread.inside and runner.pid == os.getpid()
 

@@ -4,13 +4,12 @@ from __future__ import annotations
 
 import threading
 
-from timeweave.client.session.channel import Channel
-from timeweave.client.session.deadlocks import BACKEND, module_of
+from timeweave.client.session.deadlocks import BACKEND, Waiter, module_of
 from timeweave.client.torch.ordering.order import open_calls
 from timeweave.client.torch.ordering.work import FUTURE_THREAD
 
 
-def idle_threads(channel: Channel) -> set[int | None] | None:
+def idle_threads(channel: Waiter) -> set[int | None] | None:
     """The ids of threads that can make no call elsewhere while this group's first step is open.
 
     Returns None if a call may follow by itself: a future's callback can make one, and a queued call

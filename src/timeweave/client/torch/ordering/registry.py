@@ -18,7 +18,7 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 from datetime import timedelta
 from functools import cache, partial
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 import torch
 from torch import Tensor
@@ -26,18 +26,27 @@ from torch._C import DispatchKey
 from torch._C import _distributed_c10d as native
 from torch.utils._python_dispatch import _pop_mode_temporarily
 
-if TYPE_CHECKING:
-    from timeweave.client.torch.ordering.work import Work
+from timeweave.client.torch.ordering.operands import Operands
+
+
+class Call(Protocol):
+    """What the registry needs of a `Work`."""
+
+    operands: Operands
+    has_ended: bool
+    error: Exception | None
+
+    def wait(self, timeout: timedelta) -> bool: ...
 
 
 class _Entry(NamedTuple):
     stand_in: native.Work
-    held: list[Work]  # emptied once it has succeeded, as the stand-in may outlive its thread
+    held: list[Call]  # emptied once it has succeeded, as the stand-in may outlive its thread
     finished: deque[native.Work]  # its thread's
 
 
 class _Thread(threading.local):
-    look: tuple[int, list[Work]] | None = None  # at this storage, with the calls found so far
+    look: tuple[int, list[Call]] | None = None  # at this storage, with the calls found so far
 
     def __init__(self) -> None:
         self.finished: deque[native.Work] = deque()  # stand-ins to take out
@@ -65,19 +74,19 @@ class _Carrier(Tensor):  # type: ignore[misc]
 
 
 _thread = _Thread()
-_entries: dict[Work, list[_Entry]] = {}  # of open calls
+_entries: dict[Call, list[_Entry]] = {}  # of open calls
 _no_group = native.ProcessGroup(native.HashStore(), 0, 1)
 
 
-def register(work: Work, tensors: Iterable[Tensor]) -> None:
+def register(work: Call, tensors: Iterable[Tensor]) -> None:
     """As PyTorch does for a backend that is written in C++."""
     if native._allow_inflight_collective_as_graph_input():
         _put(work, _stored(tensors))
 
 
-def makers(result: Any) -> list[Work]:
+def makers(result: Any) -> list[Any]:
     """A functional result's calls that have yet to succeed. It waits for another backend's."""
-    tensor, outer, found = result.elem, _thread.look, list["Work"]()
+    tensor, outer, found = result.elem, _thread.look, list[Call]()
     try:
         _thread.look = torch._C._storage_id(tensor), found
         with torch._C._DisableTorchDispatch():
@@ -91,7 +100,7 @@ def makers(result: Any) -> list[Work]:
     return works
 
 
-def is_only_looked_at(work: Work) -> bool:
+def is_only_looked_at(work: Call) -> bool:
     """Whether `work.wait()` is being called by rule 2."""
     if not (look := _thread.look):
         return False
@@ -102,7 +111,7 @@ def is_only_looked_at(work: Work) -> bool:
     return is_there
 
 
-def note_end(work: Work) -> None:
+def note_end(work: Call) -> None:
     """A failed call stays, so that `wait_tensor` raises."""
     for entry in _entries.pop(work, ()):
         _release(work, entry)
@@ -116,7 +125,7 @@ def clear_finished() -> None:
                 finished.popleft().synchronize()
 
 
-def _put(work: Work, tensors: list[Tensor]) -> None:
+def _put(work: Call, tensors: list[Tensor]) -> None:
     if not tensors:
         return
     held = [work]
@@ -131,11 +140,11 @@ def _put(work: Work, tensors: list[Tensor]) -> None:
         _release(work, entry)
 
 
-def _wait(held: list[Work], timeout: timedelta) -> bool:
+def _wait(held: list[Call], timeout: timedelta) -> bool:
     return all(work.wait(timeout) for work in held.copy())
 
 
-def _release(work: Work, entry: _Entry) -> None:
+def _release(work: Call, entry: _Entry) -> None:
     if entry.held and not work.error:
         entry.held.clear()
         entry.finished.append(entry.stand_in)

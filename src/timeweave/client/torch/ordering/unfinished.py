@@ -10,12 +10,9 @@ import contextlib
 import itertools
 from bisect import bisect, insort
 from collections.abc import Iterator
-from typing import TYPE_CHECKING
 
 from timeweave.client.torch.ordering.operands import Footprint, Operands
-
-if TYPE_CHECKING:
-    from timeweave.client.torch.ordering.work import Work
+from timeweave.client.torch.ordering.work import Work
 
 MAX_UNSORTED = 8  # so few are quicker to compare one by one
 

@@ -8,34 +8,70 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from datetime import timedelta
 from functools import partial
-from typing import TYPE_CHECKING, Any, cast
+from typing import Any, NoReturn, Protocol, cast
 
 import torch
 import torch.distributed as dist
 from torch import Tensor
 
 from timeweave.client.buffers.arguments import overlap
+from timeweave.client.group import Group
 from timeweave.client.session.bell import Bell
 from timeweave.client.session.pending import Receipt
-from timeweave.client.torch.backend.collectives import Part
+from timeweave.client.torch.backend.collectives import Collectives, Part
 from timeweave.client.torch.backend.durations import Duration, as_timedelta
+from timeweave.client.torch.backend.probes import Lookouts
 from timeweave.client.torch.interop import through_cpp
 from timeweave.client.torch.interop.compiling import never_compiled
-from timeweave.client.torch.interop.recorder import Entry
+from timeweave.client.torch.interop.recorder import Entry, Log
+from timeweave.client.torch.local.neighbours import Neighbours
 from timeweave.client.torch.ordering import entering, registry
 from timeweave.client.torch.ordering.entering import enters, may_enter
 from timeweave.client.torch.ordering.operands import Footprint, Operands
-from timeweave.client.torch.ordering.waiting_thread import POLL_S, Wake
+from timeweave.client.torch.ordering.waiting_thread import POLL_S, Usher, Wake
 from timeweave.errors import CollectiveError, OutcomeUnknown
 from timeweave.model.cause import Cause, Kind
 from timeweave.signals import raise_if_handlers
 
-if TYPE_CHECKING:
-    from timeweave.client.torch.backend.runner import Runner
-
 FUTURE_THREAD = "timeweave-future"
 
 Obstacles = list[tuple["Work", bool]]  # earlier calls on its memory, and whether each must succeed
+
+
+class _Order(Protocol):
+    messages: Usher
+
+    def settle_before(self, work: Work) -> None: ...
+    def mark_failed(self, work: Work, holds_result: bool) -> None: ...
+    def forget(self, work: Work, failed: bool) -> None: ...
+
+
+class Owner(Protocol):
+    """What a call needs of its process group's `Runner`."""
+
+    pid: int
+    group: Group
+    log: Log
+    calls: Collectives
+    lookouts: Lookouts
+    names: list[int]
+    _local: Neighbours | None
+
+    @property
+    def order(self) -> _Order: ...
+    @property
+    def alarms(self) -> object: ...
+    @property
+    def timeout(self) -> timedelta: ...
+    def explain(self, error: Exception) -> CollectiveError: ...
+    def shown(self, error: Exception) -> Exception: ...
+    def on_seen(self, error: Exception) -> Callable[[], None]: ...
+    def tell_others(self, error: Exception) -> None: ...
+    def excuse(self) -> None: ...
+    def refuse_entry(self) -> NoReturn: ...
+    def break_for(self, reason: str, loss: Cause | None) -> NoReturn: ...
+    def break_after(self, error: Exception) -> NoReturn: ...
+    def break_behind(self, other: Owner, timeout_s: float) -> NoReturn: ...
 
 
 @never_compiled
@@ -56,9 +92,9 @@ class Work(dist.Work):  # type: ignore[misc]
     places: Sequence[int] | None = None  # a message's ranks to look out for while it is queued
     waiter: int | None = None  # the id of a thread that is blocked until it ends
     _begun: Bell | None = None  # only if it waits in a backlog
-    _cause: Runner | None = None  # of an earlier call, with which it failed
+    _cause: Owner | None = None  # of an earlier call, with which it failed
 
-    def __init__(self, runner: Runner, operands: Operands, results: Sequence[Tensor]) -> None:
+    def __init__(self, runner: Owner, operands: Operands, results: Sequence[Tensor]) -> None:
         super().__init__()
         self.runner, self.operands, self.outs = runner, operands, operands.outs
         self.thread = threading.current_thread()
