@@ -48,10 +48,11 @@ def test_a_granted_folder_holds_nothing_of_the_administrators(tmp_path):
         state.new_token("ann]x", tmp_path / "bob")
 
 
-def test_a_credential_may_look_but_changes_nothing(service, tmp_path):
+def test_a_credential_may_look_but_changes_nothing_but_jobs(service, tmp_path):
     granted = grant(service.state, "ann", tmp_path / "ann")
     assert CliRunner().invoke(main, ["status", "--dir", granted.path]).exit_code == 0
-    changing = [it for it in ENDPOINTS if it.method != "GET" and it.path != PATH]
+    own = PATH, "/v1/jobs/{name}"
+    changing = [it for it in ENDPOINTS if it.method != "GET" and it.path not in own]
     assert {"/v1/topology", "/v1/drains", "/v1/schedules"} <= {it.path for it in changing}
     for it in changing:
         assert status_of(granted, it.method, it.path.replace("{", "").replace("}", "")) == 403

@@ -21,7 +21,18 @@ from timeweave.report.why import NAMED, NOTABLE_S, NOTABLE_SHARE, describe_wait,
 
 @click.group()
 def topology() -> None:
-    """Change the topology of a running service."""
+    """Read or change the topology of a running service."""
+
+
+@topology.command()
+@click.option("--measured", is_flag=True, help="With today's rates, less dead and drained cables.")
+@on_service()
+def get(service: Service, measured: bool) -> None:
+    """Print the cluster's topology.json."""
+    from timeweave.cli import live_topology
+
+    live = live_topology.fetch(service)
+    click.echo(live_topology.measured(live).to_json() if measured else bytes(live.topology))
 
 
 @topology.command()

@@ -51,7 +51,8 @@ def jobs_table(jobs: Sequence[admin.JobInfo], alone: bool = False) -> str:
             others = sum(it.copies for it in plans) - 1
             hosts = shorten(plan.hosts) + (f" and {others} like it" if others else "")
             times = [plan.finish_s, plan.bound_s] + [plan.bound_alone_s] * alone
-            owner = (job.name, f"{job.weight:g}", f"{job.share:.0%}", job.groups)
+            whose = job.name + f" ({job.owner})" * bool(job.owner)
+            owner = (whose, f"{job.weight:g}", f"{job.share:.0%}", job.groups)
             what = (kind, "matrix" if size is None else size, ranks, hosts, plan.version or "-")
             rows.append([*owner, *what, *map(milliseconds, times), notes])
     headings = ["job", "weight", "share", "groups", "collective", "size", "ranks", "hosts"]
@@ -91,9 +92,8 @@ def submit(
     from timeweave.control.state.demands import request_for, side_by_side
     from timeweave.model.topology_file import FILE_NAMES, decode_topology
     from timeweave.model.workload_file import avoided_pairs, load_calls, load_run
-    from timeweave.remote.messages import Cluster
 
-    cluster = service.call("GET", "/v1/cluster", into=Cluster)
+    cluster = service.call("GET", "/v1/topology", into=admin.LiveTopology)
     has_own = any((workload_dir / file).exists() for file in FILE_NAMES)
     topology = decode_topology(bytes(cluster.topology))
     workload = load_calls(workload_dir, None if has_own else topology)

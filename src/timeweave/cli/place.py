@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import io
 import json
+from contextlib import closing
 from dataclasses import replace
 from itertools import groupby
 from pathlib import Path
@@ -11,7 +12,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from timeweave.cli.options import PATH, json_option, refuse_to_overwrite
+from timeweave.cli.options import FOLDER, PATH, json_option, refuse_to_overwrite
 from timeweave.errors import InputError
 
 if TYPE_CHECKING:
@@ -24,7 +25,9 @@ DEFAULT_BLOCK_BYTES = 1 << 20
 
 
 @click.command("place")
-@click.argument("source", type=PATH)
+@click.argument("source", type=PATH, required=False)
+@click.option("--dir", "state_dir", type=FOLDER, help="Place it on this running cluster.")
+@click.option("--job", "own_job", default="", help="With --dir: this job's hosts count as free.")
 @click.option(
     "--free",
     multiple=True,
@@ -41,7 +44,9 @@ DEFAULT_BLOCK_BYTES = 1 << 20
 @click.option("-o", "--output", type=PATH, help="Write the placed job as a new workload folder.")
 @json_option
 def place_command(
-    source: Path,
+    source: Path | None,
+    state_dir: Path | None,
+    own_job: str,
     free: tuple[str, ...],
     hosts: int | None,
     ranks: int | None,
@@ -56,20 +61,20 @@ def place_command(
     """Propose hosts and a rank order that lower a job's bound, and print them as a host list.
 
     SOURCE is a topology, with --hosts, --ranks or --matrix for the job; or a workload folder.
+    With --dir it may be left out: the topology is then the cluster's, as it is now.
     """
     from timeweave.model import hostlist
-    from timeweave.model.documents import naming, require, write_atomically
+    from timeweave.model.documents import require, write_atomically
     from timeweave.model.mix import Mix
-    from timeweave.model.names import find_hosts
-    from timeweave.model.topology_file import load_topology
     from timeweave.model.workload_file import load_calls, load_run
     from timeweave.plan.mix.placement import place_mix
     from timeweave.plan.place.search import place
 
     shapes = sum(option is not None for option in (hosts, ranks, matrix))
-    require(
-        shapes == 1 or (not shapes and source.is_dir()), "give one of --hosts, --ranks and --matrix"
-    )
+    require(source or state_dir, "give a topology, a workload folder or --dir")
+    require(state_dir or not own_job, "--job goes with --dir")
+    is_folder = bool(source and source.is_dir())
+    require(shapes == 1 or (not shapes and is_folder), "give one of --hosts, --ranks and --matrix")
     require(
         shapes or not (size or collective), "--size and --collective go with --hosts or --ranks"
     )
@@ -82,27 +87,26 @@ def place_command(
         )
     for given in (source, matrix):
         refuse_to_overwrite(given, hostfile)
-    topology = load_topology(source)
-    with naming("--free"):
-        spare = find_hosts(topology, free) if free else range(len(topology.hosts))
+    topology, spare = _ground(source, state_dir, own_job, free)
     if shapes:
         job: Workload | Mix = _job(
             topology, list(spare), hosts, ranks, matrix, collective or "all-to-all", size
         )
-        if (source / "workload.json").exists():
+        if source and (source / "workload.json").exists():
             click.echo(
                 f"note: the flags describe the job, so only {source}'s topology is read", err=True
             )
     else:
+        assert source
         job = load_calls(source, topology)
     if isinstance(job, Mix):
         require(not regroup, "--regroup goes with a matrix, not with groups")
         (first, before_s), (placed, after_s) = place_mix(job, spare)
         start_hosts, names = first.hosts, [topology.names[host] for host in placed.hosts]
-        if output:
+        if output and source:
             _save_groups(job, names, source, output)
     else:
-        beside = () if shapes else load_run(source, topology).side_by_side[1:]
+        beside = () if shapes or not source else load_run(source, topology).side_by_side[1:]
         others = [host for group in beside for host in group]  # only the first group moves
         before, after = place(job, [host for host in spare if host not in others], regroup)
         before_s, after_s = before.bound_s, after.bound_s
@@ -132,6 +136,34 @@ def place_command(
         err=True,
     )
     click.echo(hostlist.compress(names))
+
+
+def _ground(
+    source: Path | None, state_dir: Path | None, own_job: str, free: tuple[str, ...]
+) -> tuple[Topology, list[int]]:
+    """The topology, and the hosts that the job may have."""
+    from timeweave.cli import live_topology
+    from timeweave.cli.service import Service
+    from timeweave.model.documents import naming, require
+    from timeweave.model.names import find_hosts
+    from timeweave.model.topology_file import load_topology
+
+    closed: set[str] = set()
+    if state_dir:
+        require(not source or source.is_dir(), "give a topology or --dir, not both")
+        service = Service(state_dir, False, 30.0)
+        with closing(service.controllers):
+            live = live_topology.fetch(service, own_job)
+        topology = live_topology.left_for_a_job(live)
+        closed.update(live.out_of_service, () if free else live.taken)
+    else:
+        assert source
+        topology = load_topology(source)
+    with naming("--free"):
+        hosts = find_hosts(topology, free) if free else range(len(topology.hosts))
+    spare = [host for host in hosts if topology.names[host] not in closed]
+    require(spare or not closed, "no host is free: each is in a job, drained or without an agent")
+    return topology, spare
 
 
 def _job(

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import logging
 
+import msgspec
 import numpy as np
 
 from timeweave.control.descriptions import Descriptions
@@ -162,6 +163,23 @@ class Leader:
         jobs = {job for job, demand, _ in stakes if hosts.intersection(demand.hosts)}
         switches = list(cluster.settings.drained_switches)
         return admin.Drained(sorted(hosts), cluster.drained_cables(), sorted(jobs), switches)
+
+    def live_topology(self, for_job: str) -> admin.LiveTopology:
+        """The hosts and links of `for_job` count as free."""
+        cluster, assignments = self.cluster, self.planning.assignments
+        cluster.require_topology()
+        self.planning.refresh()
+        taken = {
+            host for job, demand in assignments.needs if job != for_job for host in demand.hosts
+        }
+        taken.update(*(hosts for job, hosts in self.rendezvous.spares().items() if job != for_job))
+        return admin.LiveTopology(
+            msgspec.Raw(cluster.text),
+            cluster.working.tolist(),
+            assignments.division.newcomers_shares(for_job).tolist(),
+            [host.name for host in cluster.hosts() if host.state != "live"],
+            sorted(taken),
+        )
 
     def status(self) -> admin.Status:
         self.planning.catch_up()

@@ -111,10 +111,21 @@ class JobInfo(msgspec.Struct):
     previous_revision: int = 0  # that a rollback would return it to; 0 if none
     returned_to: int = 0  # the revision that its present one is a rollback to
     replanned: str = ""  # why that rollback could not use the earlier schedules
+    owner: str = ""  # the name of the grant that submitted it; empty for the administrator
     # For how long one call of every group keeps its fullest link busy, and the least that the links
     # allow. Only from GET /v1/jobs/{name}/bounds and GET /v1/status?bounds.
     links_s: float | None = None
     links_bound_s: float | None = None
+
+
+class LiveTopology(msgspec.Struct):
+    """GET /v1/topology. Each list has a number for every directed link."""
+
+    topology: msgspec.Raw  # as it was applied
+    working: list[float]  # the measured part of its rate; 0 if it is dead or drained
+    shares: list[float]  # what a new job of weight 1 would get of that
+    out_of_service: list[str]  # the hosts that are drained or have no agent
+    taken: list[str]  # the hosts that other jobs have, or keep as spares
 
 
 class CallInfo(msgspec.Struct):

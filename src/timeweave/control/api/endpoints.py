@@ -26,7 +26,7 @@ from timeweave.model.topology_file import decode_topology
 from timeweave.remote import admin, grants, messages, rendezvous, survey, telemetry
 from timeweave.remote.changes import TICKET_PATH
 from timeweave.remote.connection import Refused
-from timeweave.remote.credentials import named_in
+from timeweave.remote.credentials import grant_in, named_in
 
 MAX_BODY_BYTES = 4 << 20
 PROMPT_BODY_BYTES = 64 << 10  # it comes with its headers, unless something has held it up
@@ -70,6 +70,13 @@ def name_of(request: web.Request) -> str:
     return named_in(token_of(request))
 
 
+def _user_of(request: web.Request) -> str:
+    """Whose jobs it may change. The credential of one launch is nobody's."""
+    if (name := name_of(request)) and not grant_in(token_of(request)):
+        raise Refused(f"the credential {name!r} may launch and look, but not do this", 403)
+    return name
+
+
 async def _read(request: web.Request, limit_bytes: int = MAX_BODY_BYTES) -> bytes:
     too_large = Refused(f"the request is larger than the limit of {limit_bytes >> 20} MiB", 413)
     if (request.content_length or 0) > limit_bytes:
@@ -96,7 +103,7 @@ async def _body(request: web.Request, into: type[T], limit_bytes: int = MAX_BODY
     return body
 
 
-@endpoint("GET", TICKET_PATH, settles=False)
+@endpoint("GET", TICKET_PATH, settles=False, for_launches=True)
 async def get_ticket(leader: Leader, request: web.Request) -> object:
     return leader.changes.ticket()
 
@@ -225,6 +232,11 @@ async def report_links(leader: Leader, request: web.Request) -> object:
     return CHANGE.get().once("", believe)
 
 
+@endpoint("GET", "/v1/topology", for_launches=True)
+async def get_live_topology(leader: Leader, request: web.Request) -> object:
+    return leader.live_topology(request.query.get("job", ""))
+
+
 @endpoint("PUT", "/v1/topology")
 async def apply_topology(leader: Leader, request: web.Request) -> object:
     topology = await asyncio.to_thread(decode_topology, await _read(request, MAX_TEXT_BYTES))
@@ -284,10 +296,11 @@ async def list_jobs(leader: Leader, request: web.Request) -> object:
     return leader.jobs.all()
 
 
-@endpoint("PUT", "/v1/jobs/{name}", resumes=True)
+@endpoint("PUT", "/v1/jobs/{name}", for_launches=True, resumes=True)
 async def submit_job(leader: Leader, request: web.Request) -> object:
+    name, user = request.match_info["name"], _user_of(request)
     job = await _body(request, admin.JobRequest, admin.MAX_UPLOAD_BYTES)
-    return await leader.submits.submit(request.match_info["name"], job, CHANGE.get())
+    return await leader.submits.submit(name, job, CHANGE.get(), user)
 
 
 @endpoint("GET", "/v1/jobs/{name}", for_launches=True)
@@ -300,15 +313,15 @@ async def get_bounds(leader: Leader, request: web.Request) -> object:
     return await leader.jobs.bounds(request.match_info["name"])
 
 
-@endpoint("GET", "/v1/jobs/{name}/revisions")
+@endpoint("GET", "/v1/jobs/{name}/revisions", for_launches=True)
 async def list_revisions(leader: Leader, request: web.Request) -> object:
     return leader.versions.revisions(request.match_info["name"])
 
 
-@endpoint("DELETE", "/v1/jobs/{name}")
+@endpoint("DELETE", "/v1/jobs/{name}", for_launches=True)
 async def remove_job(leader: Leader, request: web.Request) -> object:
-    name = request.match_info["name"]
-    return CHANGE.get().once(subject_of(name), lambda: {"removed": leader.jobs.remove(name)})
+    name, user = request.match_info["name"], _user_of(request)
+    return CHANGE.get().once(subject_of(name), lambda: {"removed": leader.jobs.remove(name, user)})
 
 
 @endpoint("GET", "/v1/schedules")

@@ -23,6 +23,7 @@ from timeweave.model.names import find_host
 from timeweave.model.topology import Topology
 from timeweave.remote.admin import DEFAULT_JOB
 from timeweave.remote.connection import Refused
+from timeweave.remote.credentials import foreign
 from timeweave.remote.messages import GroupReport, PlanKey, seats_of, shape_of
 from timeweave.remote.quota import Quota
 from timeweave.remote.rendezvous import launch_name
@@ -33,6 +34,7 @@ GONE_AFTER_S = 60.0  # if its root's agent is still heard from
 FORGOTTEN_AFTER_S = 24 * 3600.0  # if not: the group may be stepping on behind a partition
 MAX_GROUPS = 16384
 MAX_KEYS = 256
+OTHERS = "~others"  # after the name of a user's job, for others' launches. No submit can have it
 
 
 class Groups:
@@ -177,26 +179,36 @@ class Groups:
     def job_of(self, group: Group) -> str:
         """A launch that names no job belongs to a submitted one on the very same ranks, if any."""
         if (job := group.membership.job) != DEFAULT_JOB:
-            return job
-        return self._joined_by(group) or self._job_on(self.shapes_of(group)) or job
+            return job if self._may_join(group, job) else job + OTHERS
+        return self._joined_by(group) or self._job_on(group, self.shapes_of(group)) or job
+
+    def has_foreign_groups(self, job: str, user: str) -> bool:
+        groups = self._catalog.groups.values()
+        return any(foreign(user, it.membership.group) for it in groups if self.job_of(it) == job)
+
+    def _may_join(self, group: Group, job: str) -> bool:
+        """A user's job serves only that user's launches, so its limits bind nobody else."""
+        record = self._catalog.jobs.get(job)
+        return not (record and foreign(record.owner, group.membership.group))
 
     def _joined_by(self, group: Group) -> str:
         """Such a launch stays in the job that it has joined, until that is removed."""
         if group.membership.job != DEFAULT_JOB:
             return ""
         key = _launch_key(group.membership)
-        if (before := self._joined.get(key, "")) not in self._catalog.jobs:
-            job = self._joined[key] = self._job_on(self._shapes.get(key, group.launch))
+        before = self._joined.get(key, "")
+        if before not in self._catalog.jobs or not self._may_join(group, before):
+            job = self._joined[key] = self._job_on(group, self._shapes.get(key, group.launch))
             if job != before:  # its groups may not report again
                 table = self._catalog.groups
                 for name in [n for n, it in table.items() if _launch_key(it.membership) == key]:
                     table[name] = replace(table[name], joined=job)
         return self._joined[key]
 
-    def _job_on(self, shapes: Iterable[str]) -> str:
+    def _job_on(self, group: Group, shapes: Iterable[str]) -> str:
         jobs = self._catalog.jobs
         for shape in shapes:
-            if names := [n for n in jobs if self._has_shape(n, shape)]:
+            if names := [n for n in jobs if self._has_shape(n, shape) and self._may_join(group, n)]:
                 return max(names, key=lambda n: (n == DEFAULT_JOB, jobs[n].submitted_at))
         return ""
 

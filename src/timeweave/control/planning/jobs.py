@@ -22,11 +22,12 @@ from timeweave.control.workers.pool import Pool
 from timeweave.model.documents import require, unknown
 from timeweave.model.hostlist import compress
 from timeweave.model.names import find_hosts
-from timeweave.remote.admin import JobInfo, PlanInfo
+from timeweave.remote.admin import DEFAULT_JOB, JobInfo, PlanInfo
 from timeweave.remote.connection import Refused
 from timeweave.remote.messages import digest
 
 MAX_JOBS = 1024
+MAX_JOBS_A_USER = 64
 MAX_CHECKS = 8  # uploads and bounds that may wait for a worker at once
 CHECK_LIMIT_S = 300.0
 
@@ -55,8 +56,29 @@ class Jobs:
         self._checks = 0
         self._checking = asyncio.Lock()  # one at a time, so that they never crowd out solves
 
-    def remove(self, name: str) -> bool:
+    def require_own(self, name: str, user: str) -> None:
+        """Raises unless this grant's name may change the job. The administrator's is empty."""
+        if not user:
+            return
+        job = self._catalog.jobs.get(name)
+        is_free = name != DEFAULT_JOB and not self._groups.has_foreign_groups(name, user)
+        if not (job.owner == user if job else is_free):
+            raise Refused(f"the job {name!r} does not belong to {user!r}", 403)
+
+    def require_allowed(self, name: str, user: str, weight: float | None) -> None:
+        """Raises unless this grant's name may submit the job with that weight."""
+        self.require_own(name, user)
+        if not user:
+            return
+        jobs = self._catalog.jobs
+        if (weight or 0) > (most := max(jobs.get(name, Job()).weight, 1)):
+            raise Refused(f"only the administrator can raise a job's weight above {most:g}", 403)
+        if name not in jobs and sum(it.owner == user for it in jobs.values()) >= MAX_JOBS_A_USER:
+            raise Refused(f"{user!r} has {MAX_JOBS_A_USER} jobs; remove some", 403)
+
+    def remove(self, name: str, user: str = "") -> bool:
         """Its silent groups are forgotten too: that is how an operator says that they are over."""
+        self.require_own(name, user)
         self._planning.poke()
         silent = self._groups.forget_silent(name)
         known = name in self._catalog.jobs
@@ -108,6 +130,7 @@ class Jobs:
             previous_revision=number,
             returned_to=back.to if back else 0,
             replanned=back.replanned if back else "",
+            owner=job.owner,
         )
 
     def all(self) -> list[JobInfo]:

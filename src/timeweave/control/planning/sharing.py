@@ -145,6 +145,13 @@ class Division:
             self._job_shares[job] = shares
         return self._job_shares[job]
 
+    def newcomers_shares(self, instead_of: str = "") -> np.ndarray:
+        """What a job of weight 1 would get of each link, beside the jobs that can start."""
+        others = self._totals[1].copy()
+        if (own := self._tenants.get(instead_of)) and own.can_start:
+            others[own.links] -= _units(own)
+        return (WEIGHT_UNITS / (others + WEIGHT_UNITS)).clip(LEAST_SHARE)
+
     def has_company(self, job: str, place: Place) -> bool:
         """Whether another job, or a running group of any size in this one, claims its links."""
         tenant = self._tenants.get(job)

@@ -37,10 +37,10 @@ Outcome = str | JobInfo  # which request it became, until it has its answer
 
 
 class Submits(Desk):
-    async def submit(self, name: str, asked: JobRequest, change: Change) -> JobInfo:
+    async def submit(self, name: str, asked: JobRequest, change: Change, user: str = "") -> JobInfo:
         check_name(name)
         if change.outcome is None:
-            receipt: Outcome = await self._store(name, asked, change)
+            receipt: Outcome = await self._store(name, asked, change, user)
         else:
             receipt = msgspec.json.decode(change.outcome, type=Outcome)
             if asked.groups and isinstance(receipt, str) and "@" not in receipt:
@@ -85,7 +85,8 @@ class Submits(Desk):
         is_same = (whole.shape, demands) == (company.shape, company.demands)
         return job.latest.tag if is_same and not whole.copies else ""
 
-    async def _store(self, name: str, asked: JobRequest, change: Change) -> str:
+    async def _store(self, name: str, asked: JobRequest, change: Change, user: str) -> str:
+        self._jobs.require_allowed(name, user, asked.weight)  # before the work, and again after it
         self._versions.require_room()
         topology, company = self._cluster.topology, await self._company(asked)
         async with AsyncExitStack() as files:
@@ -93,7 +94,7 @@ class Submits(Desk):
                 await files.enter_async_context(self._catalog.stored(matrix))
             if asked.avoid_links and topology is not self._cluster.topology:
                 raise Refused("the topology changed while the request was being checked", 409)
-            accept = partial(self.accept, name, company, asked.weight, asked.wait)
+            accept = partial(self.accept, name, company, asked.weight, asked.wait, user=user)
             return change.once(subject_of(name), accept)
 
     def accept(
@@ -103,8 +104,10 @@ class Submits(Desk):
         weight: float | None,
         wait: bool,
         back: Return | None = None,
+        user: str = "",
     ) -> str:
         """Store a request for the planner. Returns its receipt."""
+        self._jobs.require_allowed(name, user, weight)
         catalog, job = self._catalog, self._jobs.admit(name, company.demands, company.extent)
         pending = sum(bool(other.requests) for other in catalog.jobs.values())
         if not job.requests and pending >= MAX_PENDING:
@@ -120,7 +123,8 @@ class Submits(Desk):
         if request.promised and len(earlier) >= MAX_PROMISED:
             raise Refused(f"{MAX_PROMISED} requests for {name!r} are already waiting", 429)
         catalog.requests[row_of(name, tag)] = company
-        catalog.put_job(name, replace(job, requests=(*earlier, request)))
+        owner = user or job.owner
+        catalog.put_job(name, replace(job, requests=(*earlier, request), owner=owner))
         return f"{tag}@{request.submitted_at!r}"
 
     def _ask_again(self, name: str, request: Request) -> None:

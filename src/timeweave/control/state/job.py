@@ -102,6 +102,7 @@ class Job(msgspec.Struct, frozen=True):
     history: tuple[str, ...] = ()
     present_revision: int = 0
     previous_revision: int = 0  # the one before the last revision that changed the job
+    owner: str = ""  # the grant's name that first submitted it; empty for the administrator
 
     @property
     def latest(self) -> Request:
