@@ -80,6 +80,16 @@ def test_slurm(run, name):
     ]
 
 
+def test_scontrols_torus_has_the_cables_of_its_topology_yaml(run):
+    shown = (
+        "TorusName=t Dims=3x2x2 Nodes=n[01-12]\n  TorusName=t PlacementDims=1x2x2(4) Anchors=3\n"
+    )
+    torus = "{name: t, dims: {x: 3, y: 2, z: 2}, nodes: 'n[01-12]'}"
+    links, notes = run(shown, "--host-gbps=1")
+    assert len(links) == 24 and "order of their names" in notes
+    assert links == run(f"- topology: a\n  torus3d: {{toruses: [{torus}]}}", "--host-gbps=1")[0]
+
+
 def test_slurm_syntax_and_hosts_on_two_leaves(run, tmp_path):
     text = 'switchname = a nodes="n1,\\\n  n2,n3"\nSWITCHNAME=b Nodes=n[1-2] Switches=(null)'
     links, _ = run(text, "--host-gbps", "1", "--hosts", "n[1,3]", "--ranks", "8")
@@ -104,6 +114,9 @@ def test_a_host_counts_before_a_switch_and_a_name_before_the_file(run):
         (TREE, "--host-gbps=1 --host-gbps=2", "would get the rate 1:"),
         (TREE, "--host-gbps=l0=1 --host-gbps=l[0-1]=2", "would get the rate l0=1:"),
         (TREE, "--hosts=n1 --hosts=n2 --host-gbps=l1=1", "'l1' has no host link"),
+        ("TorusName=t Dims=2x2x2 Nodes=n[1-7]", "--host-gbps=1", "which of 8 cells"),
+        ("TorusName=t Dims=2x2 Nodes=n[1-4]", "--host-gbps=1", "like 4x4x2"),
+        ("AlphaStepRank=false", "--host-gbps=1", "a flat topology lists no nodes"),
         (TREE, "--keep-unnamed", "only with ibnetdiscover"),
         (TREE, "--topology=main", "only with Slurm's topology.yaml"),
         ("SwitchName=a Nodes=n[1-2]", "--host-gbps=1 --uplink-gbps=1", "there is none"),

@@ -1,23 +1,27 @@
-"""Slurm's topology.conf and `scontrol show topology`, for the tree, block and ring plugins."""
+"""Slurm's topology.conf and `scontrol show topology`, for each of its plugins."""
 
 from __future__ import annotations
 
 import graphlib
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import product
+from math import prod
 
 from timeweave.errors import InputError
 from timeweave.model import hostlist
-from timeweave.model.documents import naming, require, unknown
+from timeweave.model.documents import first_repeat, naming, require, unknown
 from timeweave.model.importers.survey import Cable, Survey, unused_name
 from timeweave.model.limits import MAX_HOSTS, MAX_LINKS
 
-SIGNATURE = re.compile(r"^[ \t]*(SwitchName|BlockName|RingName)[ \t]*=", re.M | re.I)
+SIGNATURE = re.compile(r"^[ \t]*((Switch|Block|Ring|Torus)Name|AlphaStepRank)[ \t]*=", re.M | re.I)
+FLAT = "a flat topology lists no nodes"
 KEYS = (
     *("SwitchName", "Switches", "Nodes", "LinkSpeed", "Level"),
     *("BlockName", "BlockIndex", "BlockSize", "BlockSizes", "AggregatedBlock"),
     *("RingName", "RingIndex", "RingSize"),
+    *("TorusName", "Dims", "PlacementDims", "Anchors", "AlphaStepRank"),
 )
 _SETTING = re.compile(r'\s*(\w+)\s*=\s*(?!\w+=)("[^"]*"|[^\s"]*)')
 
@@ -36,7 +40,52 @@ def read_slurm(text: str) -> Survey:
     for number, line in _lines(text):
         with naming(f"line {number}"):
             entries.append((f"line {number}", _settings(line)))
-    return survey_of(entries)
+    keys = {key for _, settings in entries for key in settings}
+    require(
+        "alphasteprank" not in keys,
+        f"{FLAT}; import the output of ibnetdiscover or lldpctl, or run `timeweave survey`",
+    )
+    return _tori(entries) if "torusname" in keys else survey_of(entries)
+
+
+def _tori(entries: Iterable[tuple[str, dict[str, str]]]) -> Survey:
+    """`scontrol` sorts a torus's nodes by name, so their cells can be known only if it is full."""
+    survey, advice = Survey(), "import the output of `scontrol show topoconf`"
+    for place, settings in entries:
+        with naming(place):
+            require("torusname" in settings, "it has no TorusName; import one topology")
+            if "placementdims" in settings:  # a rule for the scheduler
+                continue
+            dims = settings.get("dims", "")
+            require(re.fullmatch(r"([0-9]{1,5}x){2}[0-9]{1,5}", dims), "Dims must be like 4x4x2")
+            sides, hosts = (
+                list(map(int, dims.split("x"))),
+                hostlist.expand(settings.get("nodes", "")),
+            )
+            require(
+                len(hosts) == prod(sides),
+                f"it does not say which of {prod(sides)} cells its nodes fill; {advice}",
+            )
+            twice = first_repeat([*survey.hosts, *hosts])
+            require(twice is None, f"{twice!r} is listed twice")
+            survey.hosts.update(hosts)
+            require(len(survey.hosts) <= MAX_HOSTS, f"more than the limit of {MAX_HOSTS:,} hosts")
+            cells = (cell[::-1] for cell in product(*map(range, sides[::-1])))
+            survey.cables += torus_cables(dict(zip(cells, hosts, strict=True)), sides)
+    survey.notes.append(
+        f"the nodes were laid out in the order of their names, with x changing fastest. If Slurm's "
+        f"topology.yaml has another order, or regions, {advice}"
+    )
+    return survey
+
+
+def torus_cables(cells: Mapping[tuple[int, ...], str], sides: Sequence[int]) -> Iterator[Cable]:
+    """Each node is cabled to the next along every axis, where that cell has one."""
+    for cell, host in cells.items():
+        for axis, side in enumerate(sides):
+            beside = (*cell[:axis], (cell[axis] + 1) % side, *cell[axis + 1 :])
+            if beside in cells and (side > 2 or beside > cell):
+                yield Cable(host, cells[beside])
 
 
 def survey_of(entries: Iterable[tuple[str, dict[str, str]]]) -> Survey:

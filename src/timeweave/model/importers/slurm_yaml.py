@@ -12,8 +12,8 @@ import msgspec
 from timeweave.errors import InputError
 from timeweave.model import hostlist
 from timeweave.model.documents import convert, first_repeat, naming, require, unknown
-from timeweave.model.importers.slurm import survey_of
-from timeweave.model.importers.survey import Cable, Survey
+from timeweave.model.importers.slurm import FLAT, survey_of, torus_cables
+from timeweave.model.importers.survey import Survey
 from timeweave.model.limits import MAX_HOSTS
 from timeweave.model.yaml_text import parse_yaml
 
@@ -126,7 +126,7 @@ def _survey(chosen: _Topology) -> Survey:
     elif chosen.ring:
         units = [("ring", r.ring, r.nodes, None) for r in chosen.ring.rings]
     else:
-        raise InputError("a flat topology lists no nodes; choose another with --topology")
+        raise InputError(f"{FLAT}; choose another with --topology")
     return survey_of(
         (f"{kind} {name}", {f"{kind}name": name, "nodes": _text(nodes), "switches": _text(below)})
         for kind, name, nodes, below in units
@@ -138,7 +138,6 @@ def _text(names: Names) -> str:
 
 
 def _add_torus(torus: _Torus, survey: Survey) -> None:
-    """Each node is cabled to the next along every axis, where that cell has one."""
     require(not (torus.nodes and torus.regions), "give nodes or regions, not both")
     sides = msgspec.structs.astuple(torus.dims)
     require(min(sides) > 0 and prod(sides) <= MAX_HOSTS, f"dims must make 1 to {MAX_HOSTS:,} cells")
@@ -156,8 +155,4 @@ def _add_torus(torus: _Torus, survey: Survey) -> None:
             cells[x, y, z] = host
             survey.hosts.add(host)
         require(len(survey.hosts) <= MAX_HOSTS, f"more than the limit of {MAX_HOSTS:,} hosts")
-    for cell, host in cells.items():
-        for axis, side in enumerate(sides):
-            beside = (*cell[:axis], (cell[axis] + 1) % side, *cell[axis + 1 :])
-            if beside in cells and (side > 2 or beside > cell):
-                survey.cables.append(Cable(host, cells[beside]))
+    survey.cables += torus_cables(cells, sides)
