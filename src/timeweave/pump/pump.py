@@ -117,6 +117,10 @@ class Pump(_Handle):
         if not self.closed:
             native.pump_free(vars(self).pop("address"))
 
+    def allow_threads(self, count: int) -> None:
+        """Raise the most that it may have."""
+        self.threads = native.pump_allow_threads(self.address, count)
+
     def dispatch(self, transport: Transport) -> bool:
         """Hand on the events that wait. False if there were none."""
         found = native.pump_events(self.address, self._events, _MOST_EVENTS)

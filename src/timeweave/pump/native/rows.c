@@ -7,21 +7,24 @@
 #include "numbers.h"
 #include "processor.h"
 
-enum { BLOCK = 512 }; /* elements whose sums stay in the first cache */
+enum { BLOCK = 64 }; /* elements whose sums stay in registers, while every term is read side by side */
 
 #define SAME(value) (value)
-#define SUM_AS(In, Sum, Out, widen, narrow)                                           \
-    for (size_t first = 0; first < width; first += BLOCK) {                           \
-        size_t length = LESSER(width - first, (size_t)BLOCK);                         \
-        Sum sum[BLOCK];                                                               \
-        for (int term = 0; term < count; term++) {                                    \
-            const In *in = (const In *)terms[term] + first;                           \
-            Sum weight = weights ? (Sum)weights[term] : 1;                            \
-            if (term) for (size_t i = 0; i < length; i++) sum[i] += widen(in[i]) * weight; \
-            else for (size_t i = 0; i < length; i++) sum[i] = widen(in[i]) * weight;  \
+#define SUM_BLOCK(length, In, Sum, Out, widen, narrow)                                \
+    {                                                                                 \
+        Sum sum[BLOCK], weight = weights ? (Sum)weights[0] : 1;                       \
+        const In *in = (const In *)terms[0] + first;                                  \
+        for (size_t i = 0; i < (length); i++) sum[i] = widen(in[i]) * weight;         \
+        for (int term = 1; term < count; term++) {                                    \
+            __asm__ volatile(""); /* or GCC interleaves the loops, and then uses no wide register */ \
+            in = (const In *)terms[term] + first, weight = weights ? (Sum)weights[term] : 1; \
+            for (size_t i = 0; i < (length); i++) sum[i] += widen(in[i]) * weight;    \
         }                                                                             \
-        for (size_t i = 0; i < length; i++) ((Out *)out)[first + i] = (Out)narrow(sum[i]); \
-    }                                                                                 \
+        for (size_t i = 0; i < (length); i++) ((Out *)out)[first + i] = (Out)narrow(sum[i]); \
+    }
+#define SUM_AS(...)                                                                   \
+    for (; first + BLOCK <= width; first += BLOCK) SUM_BLOCK(BLOCK, __VA_ARGS__)      \
+    SUM_BLOCK(width % BLOCK, __VA_ARGS__)                                             \
     return
 
 #define PARAMETERS                                                                    \
@@ -29,6 +32,7 @@ enum { BLOCK = 512 }; /* elements whose sums stay in the first cache */
         int count, uint8_t *out
 
 static inline __attribute__((always_inline)) void sum_any(PARAMETERS) {
+    size_t first = 0;
     switch (type) {
     case I8: case U8: SUM_AS(u8, uint32_t, u8, SAME, SAME);
     case I16: case U16: SUM_AS(u16, uint32_t, u16, SAME, SAME);
