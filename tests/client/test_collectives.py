@@ -128,6 +128,19 @@ def test_all_reduce_and_broadcast_of_any_length(bed, length, per_host):
         succeed(work, groups)
 
 
+def test_a_small_broadcast_among_many_ranks_keeps_every_bit(bed):
+    def work(group):
+        for root, length in (0, 100), (70, 3001), (71, 3001):
+            sent = np.random.default_rng(root).integers(256, size=4 * length, dtype=np.uint8)
+            sent = sent.view(np.float32)  # with NaNs, which a sum of floats would not keep
+            arrays = [sent.copy() if rank == root else np.ones_like(sent) for rank in group.ranks]
+            group.broadcast(arrays, root)
+            assert all(array.tobytes() == sent.tobytes() for array in arrays)
+
+    with Job(bed, [32, 32, 8], per_host=True).groups() as groups:
+        succeed(work, groups)
+
+
 @pytest.mark.parametrize("empty", [np.empty, timeweave.Group.empty], ids=["plain", "shared"])
 def test_strided_read_only_and_overlapping_buffers(groups, empty):
     inputs = [values(rank, 3, 7 * 6) for rank in range(7)]

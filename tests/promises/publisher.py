@@ -20,6 +20,7 @@ from timeweave.model.topology import Host
 from timeweave.model.workload import Workload
 from timeweave.protocol.agree.limits import SHORT_BYTES
 from timeweave.protocol.calls import plan_size
+from timeweave.protocol.slices import is_tree
 from timeweave.remote.admin import JobInfo, JobRequest, Rollback, VersionInfo
 from timeweave.remote.connection import Controllers
 from timeweave.remote.statedir import StateDir
@@ -54,7 +55,7 @@ class Publisher(threading.Thread):
                 self._fetch(self._random.choice(self._acknowledged[job]).version)
             for _ in range(self.versions_seen.qsize()):  # soon, as unused ones are collected
                 version = self.versions_seen.get()
-                if self._fetch(version).state == "unavailable":
+                if not is_tree(version) and self._fetch(version).state == "unavailable":
                     self.versions_seen.put(version)
                     break
             if self._random.random() < 0.1:
@@ -71,7 +72,8 @@ class Publisher(threading.Thread):
             for version in {answer.version for answer in answers}:
                 self._fetch(version, final=True)
         while not self.versions_seen.empty():
-            self._fetch(self.versions_seen.get(), final=True)
+            if not is_tree(version := self.versions_seen.get()):
+                self._fetch(version, final=True)
         deadline = time.time() + record.REQUEST_LIMIT_S
         for job in self._queued:
             self._write(record.Answered(job, self._answer(job, deadline)))

@@ -21,6 +21,7 @@ SIZED = ("all-to-all", "all-gather", "reduce-scatter")
 NOTHING = xxh3_64_intdigest(b"")  # the digest of an empty block
 BORROW_AFTER_S = 5.0
 SHORT_WAIT_S = 1.0  # the same, for a short call that then runs on the direct schedule
+TREE_ABOVE_HOSTS = 64  # agents make and verify a wider group's tree, so it cannot be fetched
 OUTGROWN = 4  # times its schedule's size, past which a call with counts may run on it as a fallback
 ELECTION_S = 10.0  # after such a fault, by when the agents have found a leader again
 REPLAN_S = 15.0  # an election and a wait for a schedule; the manual gives no figure
@@ -320,6 +321,7 @@ def schedules_verified(history: History) -> Iterator[str]:
         for ended in step.returns
         for version in ended.versions
         if version != record.LOCAL or len(set(generation.hosts)) > 1
+        if not version.startswith("tree-") or len(set(generation.hosts)) <= TREE_ABOVE_HOSTS
     }
     for version in ran - verified:
         yield f"{version} ran, and could not be fetched and verified"

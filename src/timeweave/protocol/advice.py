@@ -45,12 +45,13 @@ class Steering(msgspec.Struct, array_like=True, frozen=True):
     ] = ()  # poor relays: hosts that the controllers do not hear, or have drained
     outlines: tuple[Outline, ...] = ()  # of the job's submitted workloads
     crowd: int = 1  # groups that divide the ceilings of its links
+    has_limits: bool = False  # its job avoids links or relays
 
     @classmethod
     def of(cls, orders: GroupOrders) -> Steering:
         lists = tuple(orders.drained_links), tuple(orders.silent_hosts), tuple(orders.outlines)
         head = tuple(orders.coordinators), orders.job, orders.weight, orders.wiring
-        return cls(*head, *lists, orders.crowd)
+        return cls(*head, *lists, orders.crowd, orders.has_limits)
 
 
 class Standing(NamedTuple):

@@ -176,11 +176,15 @@ class HostCall:
 
     @cached_property
     def buffers(self) -> Buffers:
+        return self.buffers_with(())
+
+    def buffers_with(self, scratch: Sequence[memoryview]) -> Buffers:
+        buffers = [*self.data, *self.out, *scratch]
         if not any(map(any, self._feeds)):
-            return Buffers(self.data + self.out)
+            return Buffers(buffers)
         inputs, outputs = zip(*self._feeds, strict=True)
-        none = _NO_FEEDS * len(inputs)
-        return Buffers(self.data + self.out, inputs + none + outputs)
+        none, unfed = _NO_FEEDS * len(inputs), _NO_FEEDS[:1] * len(scratch)
+        return Buffers(buffers, inputs + none + unfed + outputs + unfed)
 
     def counts_for(self, position: int) -> bytes:
         assert self.counts is not None

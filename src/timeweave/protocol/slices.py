@@ -19,6 +19,7 @@ from timeweave.model.workload import Collective
 from timeweave.pump.tables import SPAN
 
 Path = tuple[int, ...]  # links
+TREE = "tree-"  # begins each version that agents make for themselves: see `exchange.tree`
 
 EDGE = np.dtype(
     [
@@ -47,6 +48,10 @@ KNOT = np.dtype(
         ("shared", "<i4"),  # those of them that the next edge shares
     ]
 )
+
+
+def is_tree(version: str) -> bool:
+    return version.startswith(TREE)
 
 
 class PackedEdges(msgspec.Struct):

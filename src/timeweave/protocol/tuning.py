@@ -15,6 +15,7 @@ SHARED_FRAME_BYTES = 64 << 10  # the same, where a fast link has many senders
 QUEUE_BYTES = 512 << 10  # what all senders' windows may add to a link: half of a usual queue
 QUEUE_S = 0.25  # the same on a very slow link, whose heartbeats wait in that queue too
 MAX_FRAME_BYTES = QUEUE_BYTES
+TREE_FANOUT = 16  # children in a wide group's tree: three levels reach 4,096 hosts
 BRIEF_BYTES = 256 << 10  # a step with no more than this on any link needs no pace
 SHORT_FRAME_BYTES = 256 << 10  # where a whole step is within JITTER_S, so all is in flight at once
 SAMPLED_STEPS = 8  # of so many such steps, one is acknowledged at once, to show the links' delays

@@ -102,7 +102,7 @@ class GroupReport(msgspec.Struct):
 
     @property
     def wants_orders(self) -> bool:
-        """False for a group that has ended, and for a large one that has made no call."""
+        """False for a group that has ended."""
         return bool(self.keys or self.in_use or self.is_preparing)
 
     @property
@@ -136,6 +136,7 @@ class GroupOrders(msgspec.Struct):
     silent_hosts: list[int] = []  # poor relays, by number: silent outsiders, and drained members
     outlines: list[Outline] = []  # of the workloads that its job has submitted, on any hosts
     crowd: int = 1  # the most groups on one of its links that has a `max_gbps`
+    has_limits: bool = False  # its job avoids links or relays, as only planned schedules do
 
 
 class Poll(msgspec.Struct):

@@ -27,6 +27,7 @@ from timeweave.protocol.sums import Summation
 
 ONE_STEP_BYTES = 1 << 14  # up to this much in all, gathering everything beats a second step
 PAIR_ALLOWANCE = 128  # times that for two ranks: it moves no more, and costs only a sum in numpy
+MANY_RANKS, SPREAD_BYTES = 64, 1 << 18  # with more ranks and fewer bytes, no all-to-all broadcasts
 OWN_BLOCK_BYTES = 1 << 18  # from this size, the block that a rank sends itself skips the agent
 
 
@@ -192,8 +193,9 @@ class Compiler:
     def broadcast(self, root: int) -> None:
         """The root scatters its buffer, and all gather the pieces.
 
-        Every buffer is an input, since a retry may have another root. All but the root's are
-        outputs as well.
+        Among many ranks a small buffer is scattered as a sum with zeros, which needs no plan of
+        every pair. Every buffer is an input, since a retry may have another root. All but the
+        root's are outputs as well.
         """
         elements, length = self._datas[0].size, self._datas[0].nbytes
         arguments.check_sizes("buffer", self._datas, elements, "this broadcast")
@@ -207,6 +209,17 @@ class Compiler:
             if source is not None:
                 twin = self._typed(shards[source], self._datas[source].shape)
                 self.program.loads.append(Staged(twin, source))
+        elif self._size > MANY_RANKS and length <= SPREAD_BYTES:
+            shard_bytes = -(-length // self._size)
+            shards, wholes, start = self._take(shard_bytes), self._take(shard_bytes * self._size), 0
+            terms = self._take(shard_bytes * self._size)
+            for region in terms:
+                region.array[:] = 0
+            if source is not None:
+                twin = self._typed(terms[source], self._datas[source].shape)
+                self.program.loads.append(Staged(twin, source))
+            self._leads = True
+            self._step("reduce-scatter", terms, shards, op="sum", dtype="uint8")
         else:
             shard = -(-elements // self._size)
             shard_bytes = shard * self._dtype.itemsize
@@ -270,6 +283,7 @@ class Compiler:
         counts: list[Region] | None = None,
         op: str = "",
         then: Callable[[], None] | None = None,
+        dtype: str = "",
     ) -> None:
         skips = bool(self.program.own_blocks)
         buffers = [
@@ -283,7 +297,9 @@ class Compiler:
                     part.out_feed = self._feed(out, self._outs, self.program.fed_outs)
         label = self._given_label or self._label
         leads, self._leads = self._leads or self.program.preliminary, False
-        call = ipc.Call(collective, arguments.dtype_name(self._dtype), op, buffers, label, leads)
+        call = ipc.Call(
+            collective, dtype or arguments.dtype_name(self._dtype), op, buffers, label, leads
+        )
         if len(packet := msgspec.msgpack.encode(call)) > ipc.MAX_MESSAGE_BYTES:
             most = len(buffers) * ipc.MAX_MESSAGE_BYTES // len(packet)
             raise InputError(

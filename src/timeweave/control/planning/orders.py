@@ -124,6 +124,7 @@ class Orders:
             assignments.append(Assignment(key, version, error))
         if name in self._groups.live:
             self._groups.offered[name] = {a.key: a.version for a in assignments}
+        extent = self._groups.extent_of(served.job)
         orders = GroupOrders(
             "",
             assignments,
@@ -137,6 +138,7 @@ class Orders:
             silent_hosts=cluster.poor_relays(served.hosts),
             outlines=_outlines(active.submitted if active else (), served),
             crowd=served.crowd,
+            has_limits=bool(extent and (extent.avoid_links or extent.no_relay)),
         )
         if self._factors_tag[0] != cluster.epoch:
             self._factors_tag = cluster.epoch, digest(cluster.measured)

@@ -128,8 +128,6 @@ class Group:
     def when_ready(self, tell: Callable[[int], object]) -> None:
         """Call back once this host has prepared what the job submitted, unless the group ends."""
         if not self.verdict:
-            if self.root:
-                self._run(self.root.ask_for_submitted)
             self._readiness = self._readiness or Readiness(self.context, self.member)
             self._readiness.when_ready(tell)
 

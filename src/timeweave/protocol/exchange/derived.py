@@ -1,8 +1,8 @@
-"""Verifies a slice that an agent has made from a published one, for some of its hosts.
+"""Verifies the slices that an agent makes: from a published one, or for a wide group's tree.
 
-It shares no logic with `trimmed` and `direct`, which make them. The published all-to-all has passed
-the verifier, and none of its chunks waits for another. So if every host's part passes here, all of
-them together deliver each byte once, on routes that the fabric offers.
+It shares no logic with `trimmed`, `direct` and `tree`, which make them. A published all-to-all has
+passed the verifier, and none of its chunks waits for another. So if every host's part passes here,
+all of them together deliver each byte once, on routes that the fabric offers.
 """
 
 from __future__ import annotations
@@ -10,6 +10,7 @@ from __future__ import annotations
 import numpy as np
 
 from timeweave.errors import InvalidSchedule
+from timeweave.protocol.fabric import Fabric
 from timeweave.protocol.slices import Edges, Slice
 
 _TIMETABLE = ("offset", "length", "start_s", "sent_s", "end_s")
@@ -50,6 +51,54 @@ def verify_derived(part: Slice, whole: Slice, same_timetable: bool) -> None:
         if same_timetable:
             same = all(np.array_equal(rows[name], source[name]) for name in _TIMETABLE)
             insist(same, "loads the links at other times")
+
+
+def verify_tree(part: Slice, parents: np.ndarray, me: int, fabric: Fabric) -> None:
+    """Raises `InvalidSchedule`, naming the first rule that is broken.
+
+    Every host checks the same whole tree, and then its own edges. Each of those parts the ranks in
+    two. In an all-gather, either side sends its own shards. In a reduce-scatter, a sum of every
+    shard goes towards the first host, and the results for the far side come back.
+    """
+
+    def insist(holds: object, problem: str) -> None:
+        if not holds:
+            raise InvalidSchedule(f"schedule {summary.version} {problem}")
+
+    summary, places, table = part.summary, np.arange(len(parents)), fabric.table
+    is_rooted = parents[0] < 0 and np.all(((parents >= 0) & (parents < places))[1:])
+    insist(len(parents) == len(summary.hosts) and is_rooted, "is no tree of the group's hosts")
+    # The neighbour through which each host, and then each rank, is reached from here.
+    via, above = np.where(places == me, me, parents[me]), places
+    while (above > me).any():
+        via = np.where((above > me) & (parents[above] == me), above, via)
+        above = np.where(above > me, parents[above], above)
+    neighbours, via = set(via.tolist()) - {me}, np.repeat(via, summary.ranks)
+
+    for edges in part.sends, part.receives:
+        rows = edges.rows
+        insist(set(rows["peer"].tolist()) == neighbours, "joins the wrong hosts")
+        ends = rows["offset"] + rows["length"]
+        insist(np.all((rows["offset"] >= 0) & (rows["length"] > 0) & (ends <= len(via))), "strays")
+        for peer in neighbours:
+            is_sent, far, carried = edges is part.sends, via == peer, np.zeros(len(via), np.int8)
+            for offset, length in rows[rows["peer"] == peer][["offset", "length"]].tolist():
+                carried[offset : offset + length] += 1
+            if summary.collective == "all-gather":
+                needed = far ^ is_sent
+            else:
+                needed = (far == is_sent) | (is_sent == (peer < me))
+            insist(np.array_equal(carried, needed), "does not carry each byte exactly once")
+
+    index = fabric.topology.index
+    for peer, number in part.sends.rows[["peer", "path"]].tolist():
+        path = part.sends.paths[number]
+        tails, heads = ([end[link] for link in path] for end in (table.tail, table.head))
+        is_joined = [index[summary.hosts[me]], *heads] == [*tails, index[summary.hosts[peer]]]
+        is_offered = is_joined and None not in map(table.route_class, fabric.legs(path))
+        insist(
+            is_offered and all(fabric.rate[k] for k in path), "takes a route that is not offered"
+        )
 
 
 def _paths(edges: Edges, rows: np.ndarray) -> np.ndarray:

@@ -6,12 +6,14 @@ add what comes, in the order of the hosts. Each pair keeps one of its paths, for
 
 from __future__ import annotations
 
+from collections.abc import Iterable
+
 import msgspec
 import numpy as np
 
 from timeweave.protocol import tuning
 from timeweave.protocol.calls import Roster
-from timeweave.protocol.slices import Edges, PackedEdges, PackedSlice, Path, Slice, Summary
+from timeweave.protocol.slices import Edges, PackedEdges, PackedSlice, Path, Slice, Summary, is_tree
 
 
 def use_of(version: str, roster: Roster, collective: str) -> str:
@@ -22,6 +24,11 @@ def use_of(version: str, roster: Roster, collective: str) -> str:
 def origin(name: str) -> str:
     """The published version, whether the name is its own or that of a use."""
     return name.partition("@")[0]
+
+
+def published(names: Iterable[str]) -> set[str]:
+    """The controllers' versions that these names stand on."""
+    return {origin(name) for name in names if not is_tree(name)}
 
 
 def summarize(whole: Summary, roster: Roster, name: str) -> Summary:

@@ -129,6 +129,7 @@ class Exchange:
             # Counts may never come again, and the key lacks a routing of tokens.
             repeats = not call.tokens and (counts is None or counts in self._counts_seen)
             self._counts_seen[counts] = None
-            if repeats and compiled.nbytes <= cache.maxsize:
+            # Nor may two steps that overlap share scratch memory.
+            if repeats and not compiled.scratch and compiled.nbytes <= cache.maxsize:
                 cache[key] = compiled
         return compiled

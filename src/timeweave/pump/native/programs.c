@@ -26,7 +26,7 @@ static bool within(const Program *program, Reach reach) {
 }
 
 static bool sums(const Program *program, const Row *row) {
-    return program->arithmetic.type != NO_SUM && (row->kind == SEND || row->kind == FOLD);
+    return program->arithmetic.type != NO_SUM && ((row->kind == SEND && row->count) || row->kind == FOLD);
 }
 
 /* Its length in the space, where sums are as narrow as their elements. */

@@ -77,7 +77,7 @@ class Root:
         self._alone_until = -2
         self._lateness = Lateness()
         old = context.shelf.predecessors.schedules_for(roster.membership)
-        self.versions = Versions(roster, context.site.slices, bequest(), old)
+        self.versions = Versions(roster, context.site.slices, bequest(), old, context.site.fabric)
         self._stopwatch = Stopwatch(context.site, roster, member.bad_links)
         self._retiring: tuple[str, float] | None = None  # why, and by when
         self._verdict: Verdict | None = None  # from HALTING on
@@ -94,21 +94,14 @@ class Root:
         spares = int(context.witnesses * limits.SPARE_WITNESSES)
         self._confirmers = self._everyone[: context.witnesses + spares]
         self._reported: tuple[list[PlanKey], list[str]] | None = None
-        self._is_preparing = False
         self._idle, self._idle_s = context.timer(self._close_table), limits.IDLE_S
 
     def start(self) -> None:
-        if len(self._everyone) > limits.CHEAP_PLAN_HOSTS:
+        if self.versions.is_wide:
             self._context.timer(self._ask_for_direct).set(limits.SETTLED_S)
         self._follow()
         if self.versions.table.revision:
             self._tell(self._everyone)
-
-    def ask_for_submitted(self) -> None:
-        """A large group would otherwise tell the controllers nothing until its first call."""
-        if self.phase is RUNNING and self._reported == ([], []) and not self._is_preparing:
-            self._is_preparing, self._reported = True, None
-            self._follow()
 
     def _ask_for_direct(self) -> None:
         self.versions.is_settled = True
@@ -306,6 +299,8 @@ class Root:
             if self.versions.assign(orders.assignments, Steering.of(orders), orders.submitted):
                 self._tell(self._everyone)
                 self._await_idleness()
+            if self.round.stage is Stage.PLANNING and self.versions.is_wide:  # it may take the tree
+                self._find_version()
             self._follow()
 
     def _await_idleness(self) -> None:
@@ -350,7 +345,7 @@ class Root:
         roster, versions = self._roster, self.versions
         if (needs := (list(versions.wanted.values()), versions.in_use)) != self._reported:
             self._reported = needs
-            report = GroupReport(roster.membership, *needs, is_preparing=self._is_preparing)
+            report = GroupReport(roster.membership, *needs, is_preparing=versions.is_wide)
             self._context.site.world.follow(roster.id, report)
 
     # The commit

@@ -7,6 +7,9 @@ Each group also has a *direct* schedule: one all-to-all, which it asks for as it
 from another group of its launch. Short calls run on that at once, and get a schedule of their own
 only when they have taken as long as planning one would. Other calls borrow it if none comes.
 
+A wide group's short all-gathers and reduce-scatters run on a `tree` instead, which needs no plan.
+They wait only for the controllers to say that the job has no schedule or limits for them.
+
 A group that has just lost ranks starts on the all-to-alls that it had, as fallbacks: see `trimmed`.
 """
 
@@ -14,6 +17,7 @@ from __future__ import annotations
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import cached_property
 
 from msgspec.structs import replace
 
@@ -22,10 +26,12 @@ from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.messages import Table
 from timeweave.protocol.agree.versions.predecessors import NONE, Schedules
 from timeweave.protocol.calls import VARYING_KEY, Roster, plan_key, plan_size
-from timeweave.protocol.exchange.direct import origin, summarize, use_of
+from timeweave.protocol.exchange import tree
+from timeweave.protocol.exchange.direct import origin, published, summarize, use_of
 from timeweave.protocol.exchange.passes import can_carry, passes_needed
 from timeweave.protocol.exchange.trimmed import is_trimmed, trimmed_name
-from timeweave.protocol.slices import Slice, Summary
+from timeweave.protocol.fabric import Fabric
+from timeweave.protocol.slices import Slice, Summary, is_tree
 from timeweave.remote.messages import Assignment, Outline, PlanKey, seats_of, shape_of
 
 DIRECT_KEY = "direct"
@@ -96,7 +102,7 @@ def submitted_kinds(steering: Steering, roster: Roster) -> dict[str, PlanKey]:
 class Kind:
     key: PlanKey
     asked: bool = False  # the controllers, for a version of its own
-    direct_s: float = 0.0  # that its steps have taken on the direct schedule
+    direct_s: float = 0.0  # that its steps have taken on the direct schedule, or lost on the tree
 
 
 class Versions:
@@ -106,12 +112,17 @@ class Versions:
         slices: Mapping[str, Slice],
         inherited: str = "",
         old: Schedules = NONE,
+        fabric: Fabric | None = None,
     ) -> None:
         """`inherited` is from `bequest`, and `old` are those from before it lost ranks."""
         self._old = old.own
         self._outdated = {old.direct, *old.outdated, *(summary.version for summary in old.own)}
         inherited = inherited or _stand_in_for_direct(old, roster)
-        self._roster, self._slices = roster, slices
+        self._roster, self._slices, self._fabric = roster, slices, fabric
+        self.is_wide = len(roster.hosts) > limits.CHEAP_PLAN_HOSTS
+        self._plan_s = (
+            limits.WORTH_A_PLAN_S * max(len(roster.hosts) / limits.QUICK_PLAN_HOSTS, 1) ** 2
+        )
         self.table = Table()
         self._steering = self.table.steering
         self._kinds: dict[str, Kind] = {}  # the one that ran latest is last
@@ -147,25 +158,28 @@ class Versions:
     @property
     def _wants_direct(self) -> bool:
         """A large group's is as much work as its main plan, which it must never hold up."""
+        if len(self._roster.hosts) > limits.MOST_DIRECT_HOSTS:
+            return False
         active = self.table.active
         held = self._slices.get(origin(active.get(DIRECT_KEY, "")))
         if held and self._steering.wiring not in ("", held.summary.wiring):
             return True
-        if len(self._roster.hosts) <= limits.CHEAP_PLAN_HOSTS:
+        if not self.is_wide:
             return bool(self._kinds) or not self._inherits
         is_served = self._kinds.keys() <= active.keys() and not any(
             is_trimmed(name) for key, name in active.items() if key != DIRECT_KEY
         )
         if self.is_settled and is_served and DIRECT_KEY not in active:
             return True
+        uses = [name for key, name in active.items() if key != DIRECT_KEY]
         if not self._has_own_direct:
-            return bool(active.keys() - {DIRECT_KEY}) and not any(map(is_trimmed, active.values()))
-        uses = (name for key, name in active.items() if key != DIRECT_KEY and not is_trimmed(name))
-        return any(origin(name) != name for name in uses)
+            has_run = any(self.is_settled or not is_tree(name) for name in uses)
+            return has_run and not any(map(is_trimmed, active.values()))
+        return any(origin(it) != it and not is_trimmed(it) and not is_tree(it) for it in uses)
 
     @property
     def in_use(self) -> list[str]:
-        return sorted(set(map(origin, (*self.table.active.values(), *self.table.coming))))
+        return sorted(published((*self.table.active.values(), *self.table.coming)))
 
     def want(self, key: str, size: int) -> bool:
         """A step of this kind is to run: at once, if it is short. True if `wanted` may differ."""
@@ -177,6 +191,12 @@ class Versions:
         wanted = plan_key(key, size, self._roster.size)
         kind = self._kinds.setdefault(key, Kind(wanted))
         kind.key = wanted
+        if not kind.asked and self._suits_tree(wanted):
+            if key not in active and self._has_orders:
+                self._take_tree(key)
+            elif key not in active and self._unanswered:
+                self.borrow(key)
+            return True
         if DIRECT_KEY in self._coming and DIRECT_KEY not in active and not kind.asked:
             return True  # it takes only a round trip
         kind.asked = kind.asked or self._submitted or not self._is_short(wanted)
@@ -187,6 +207,32 @@ class Versions:
         elif key not in active and not self._go_on_at_once(key) and self._unanswered:
             self.borrow(key)
         return True
+
+    @cached_property
+    def _most_tree_bytes(self) -> dict[str, float]:
+        """By collective. A step on the tree may take as long as it would have waited for a plan."""
+        roster, fabric = self._roster, self._fabric
+        if not (self.is_wide and fabric and tree.is_switched(roster, fabric)):
+            return {}
+        most = min(
+            max(limits.SHORT_BYTES, limits.TREE_BYTES_A_RANK * roster.size),
+            min(self._plan_s, limits.LONGEST_TREE_S) / tree.seconds_a_byte(roster, fabric),
+        )
+        return {
+            "all-gather": most,
+            "reduce-scatter": min(most, tree.most_sum_bytes(roster, fabric)),
+        }
+
+    def _suits_tree(self, key: PlanKey) -> bool:
+        """As far as the controllers have spoken."""
+        if key.size > self._most_tree_bytes.get(key.collective, 0) or self._steering.has_limits:
+            return False
+        return not any(outline.serves(key) for outline in _outlines(self._steering, self._roster))
+
+    def _take_tree(self, key: str) -> bool:
+        """With no word of its job's limits, it is a fallback."""
+        name = tree.tree_name(self._roster, self._kinds[key].key.collective)
+        return self._revise({key: name}, lent=not self._has_orders)
 
     def _go_on_at_once(self, key: str) -> bool:
         """On an old schedule, unless waiting for a new one may well be sooner."""
@@ -216,8 +262,10 @@ class Versions:
         self._kinds[key] = kind
         if kind.asked:
             return False
-        kind.direct_s += busy_s + limits.MESSAGE_COST_S * len(self._roster.hosts)
-        kind.asked = kind.direct_s > limits.WORTH_A_PLAN_S
+        messages_s = limits.MESSAGE_COST_S * len(self._roster.hosts)  # which only a tree spares
+        on_tree = is_tree(self.table.active.get(key, ""))
+        kind.direct_s += max(busy_s - messages_s, 0) if on_tree else busy_s + messages_s
+        kind.asked = kind.direct_s > self._plan_s
         return kind.asked
 
     def assign(self, assignments: list[Assignment], steering: Steering, submitted: bool) -> bool:
@@ -238,16 +286,20 @@ class Versions:
             self._expect(DIRECT_KEY, use_of(direct, self._roster, "all-to-all"))
         self._submitted, self._unanswered = submitted, False
         self._answered = {key for key, kind in self._kinds.items() if kind.key in given}
+        is_steered, self._steering = steering != self._steering, steering
         for key, kind in self._kinds.items():
-            kind.asked |= submitted
+            name = self.table.active.get(key, "")
+            if not kind.asked and self._suits_tree(kind.key):
+                self._expect(key, name and tree.tree_name(self._roster, kind.key.collective))
+                continue
+            kind.asked |= submitted or is_tree(name)
             own = given.get(kind.key, Assignment(kind.key))
             self.errors[key] = own.error
             if kind.asked:
                 self._expect(key, own.version)
             elif direct and key in self.table.active:
                 self._expect(key, use_of(direct, self._roster, kind.key.collective))
-        changed, self._steering = self._coming != before or steering != self._steering, steering
-        return changed and self._revise({})
+        return (is_steered or self._coming != before) and self._revise({})
 
     @property
     def may_change(self) -> bool:
@@ -296,7 +348,8 @@ class Versions:
 
     def patience_s(self, key: str) -> float:
         """How long a step waits for its version. A short one only waits to hear of any."""
-        short = key not in self._answered and self._is_short(self._kinds[key].key)
+        wanted = self._kinds[key].key
+        short = key not in self._answered and (self._suits_tree(wanted) or self._is_short(wanted))
         return limits.SHORT_WAIT_S if short else limits.BORROW_AFTER_S
 
     def borrow(self, key: str) -> bool:
@@ -305,6 +358,8 @@ class Versions:
         if self._is_short(wanted):  # so it is no fallback, unless its job has a schedule for it
             direct = use_of(active[DIRECT_KEY], self._roster, wanted.collective)
             return self._revise({key: direct}, lent=self._may_fit_job(wanted))
+        if self._suits_tree(wanted):
+            return self._take_tree(key)
         own = (version for version in active.values() if origin(version) == version)
         usable = [
             summary

@@ -7,12 +7,14 @@ from collections.abc import Callable, Collection
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.versions.predecessors import Predecessors
 from timeweave.protocol.calls import Roster
-from timeweave.protocol.exchange.derived import verify_derived
-from timeweave.protocol.exchange.direct import adapt, origin
+from timeweave.protocol.exchange.derived import verify_derived, verify_tree
+from timeweave.protocol.exchange.direct import adapt, origin, published
+from timeweave.protocol.exchange.tree import tree_of, tree_slice
 from timeweave.protocol.exchange.trimmed import is_trimmed, trim
 from timeweave.protocol.liveness.timers import Clock, Timer
 from timeweave.protocol.site import Site
-from timeweave.protocol.slices import Slice, Summary
+from timeweave.protocol.slices import Slice, Summary, is_tree
+from timeweave.protocol.suspects import avoiding
 
 KEEP_S = 5.0  # a group's next generation often wants the same ones
 
@@ -40,8 +42,8 @@ class Shelf:
 
     def want(self, user: User, names: Collection[str]) -> bool:
         """Replace all that a user wants. True if it is all here, or can be adapted from what is."""
-        versions, before = set(map(origin, names)), self._wanted.pop(user, set())
-        for version in set(map(origin, before)) - versions:
+        versions, before = published(names), self._wanted.pop(user, set())
+        for version in published(before) - versions:
             del self._users[version][user]
             if not self._users[version]:
                 del self._users[version]
@@ -50,7 +52,7 @@ class Shelf:
         if names:
             self._wanted[user] = set(names)
         else:
-            self._held_until_s |= dict.fromkeys(map(origin, before), self._now() + KEEP_S)
+            self._held_until_s |= dict.fromkeys(published(before), self._now() + KEEP_S)
         for version in versions:
             self._users.setdefault(version, {})[user] = None
         absent = sorted(versions - self._site.slices.keys())
@@ -72,9 +74,17 @@ class Shelf:
             user()
 
     def adapt(self, roster: Roster, name: str) -> None:
-        """Make sure of a slice, if it is a use of a schedule that is here. It is verified first."""
-        slices = self._site.slices
-        if name not in slices:
+        """Make sure of a slice, if it is a tree's or a use of one that is here. It is verified."""
+        slices, fabric = self._site.slices, self._site.fabric
+        if is_tree(name):
+            wiring = fabric.topology.wiring
+            if name not in slices or slices[name].summary.wiring != wiring:
+                part = tree_slice(
+                    roster, fabric, name, avoiding(self._site.steer.slow_links(wiring))
+                )
+                verify_tree(part, tree_of(len(roster.hosts))[0], roster.me, fabric)
+                slices[name] = part
+        elif name not in slices:
             whole = slices[origin(name)]
             part = (trim if is_trimmed(name) else adapt)(whole, roster, name)
             verify_derived(part, whole, same_timetable=is_trimmed(name))
