@@ -14,11 +14,13 @@ from timeweave.model.membership import Membership
 from timeweave.protocol.node import Node
 from timeweave.pump.pump import Lane, Pump
 from timeweave.remote.messages import GroupReport, LinkReport
+from timeweave.testbed.wires import MTU
 
 if TYPE_CHECKING:
     from benchmarks.simulated.controller import Controller
 
 KEY = b"k" * 32
+IP_UDP_BYTES, BURST_BYTES, SOURCE_PORTS = 28, 65_000, 64
 
 
 class Host:
@@ -33,6 +35,8 @@ class Host:
         self.logged: list[tuple[float, str, dict]] = []
         self._native.sim_host(index, self.pump.address, self._epoch_s, self._drift)
         self._native.sim_enter(index)
+        if network.datagrams:
+            self.pump.spray(self.incarnation, MTU - IP_UDP_BYTES, BURST_BYTES, SOURCE_PORTS)
         self._dialer = hashing.dialer_of(self, silent)
         self._hashes = network.topology.routing == "ecmp"
         self.node = Node(self, self.name, self.incarnation, KEY, network.fabric)

@@ -20,7 +20,7 @@ from timeweave.model.documents import require
 from timeweave.pump import library
 
 OWN, PUMP = Path(__file__).with_name("native"), Path(library.__file__).with_name("native")
-REPLACED = ("buffers.c", "space.c", "sums.c", "tokens.c")
+REPLACED = ("buffers.c", "pieces.c", "space.c", "sums.c", "tokens.c")
 FLAGS = [
     *("-std=gnu11", "-O3", "-g", "-flto=auto", "-fno-math-errno", "-ffp-contract=off", "-pthread"),
     *("-shared", "-fPIC", "-fvisibility=hidden", "-Wl,--no-undefined"),
@@ -32,6 +32,8 @@ SIGNATURES = {
     "way": (c_uint32, c_char_p, c_int),
     "datagram": (None, c_uint32, c_int, c_uint32),
     "connect": (c_uint32, c_uint32, c_uint32, c_uint32, c_uint32),
+    "switches": (None, c_int, c_void_p, c_void_p, c_void_p, c_void_p, c_uint64, c_int),
+    "hashed_way": (c_int, c_uint32, c_uint32, c_uint32, c_void_p),
     "close": (None, c_uint32),
     "host": (None, c_uint32, c_void_p, c_double, c_double),
     "attach": (c_uint64, c_uint32, c_char_p),

@@ -6,7 +6,7 @@ import ctypes
 import heapq
 import struct
 from collections.abc import Callable
-from itertools import count
+from itertools import count, takewhile
 from random import Random
 
 import numpy as np
@@ -29,7 +29,7 @@ WIRE_FIELDS = (
 WIRE = np.dtype([(name, "f8") for name in WIRE_FIELDS])
 NO_NEWS, DATAGRAM_CAME, BELL_RANG, CONNECTED = range(4)
 LANE = struct.Struct(">II2xBx")  # as an agent's, with a route's end links for addresses
-MOST_LINKS = 2**16 - 1
+MOST_LINKS, MOST_HASHED_LINKS = 2**16 - 1, 16
 
 
 class State(ctypes.Structure):
@@ -64,6 +64,8 @@ class Network:
         at_host = topology.tail < hosts
         self.wires["room_bytes"] = np.where(at_host, HOST_QUEUE_BYTES, scene.queue_bytes)
         self.fabric = Fabric(topology, self.lane_of, MTU, sharers=hosts)
+        self.datagrams = scene.datagrams and topology.routing == "ecmp"
+        self._describe_switches()
         self.hosts: list = []
         self.connecting: dict[int, Callable[[], object]] = {}  # what to call, by pipe
         self.resends = 0  # frames, in the runs that have stopped
@@ -126,6 +128,23 @@ class Network:
                 heapq.heappop(events)[2]()
             else:
                 return
+
+    def hashed_route(self, lane: Lane, source_port: int) -> Route:
+        """The links that a frame's datagrams take. Empty if there are none."""
+        links = (ctypes.c_uint16 * MOST_HASHED_LINKS)()
+        found = self.native.sim_hashed_way(*LANE.unpack(lane)[:2], source_port, links)
+        return tuple(link - 1 for link in takewhile(bool, links)) if found else ()
+
+    def _describe_switches(self) -> None:
+        topology, nodes = self.topology, len(self.topology.names)
+        is_trunk = np.minimum(topology.tail, topology.head) >= len(topology.hosts)
+        trunks = np.flatnonzero(is_trunk & (topology.rate > 0))
+        trunks = trunks[np.argsort(topology.tail[trunks], kind="stable")]
+        firsts = np.searchsorted(topology.tail[trunks], np.arange(nodes + 1))
+        arrays = topology.tail, topology.head, firsts, trunks
+        self._switches = [np.ascontiguousarray(each, np.int32) for each in arrays]
+        addresses = [each.ctypes.data for each in self._switches]
+        self.native.sim_switches(nodes, *addresses, self.seed * 65599, not self.ignores_ports)
 
     def _way(self, route: Route) -> int:
         return self.native.sim_way(struct.pack(f"{len(route)}H", *route), len(route))

@@ -43,6 +43,7 @@ class Scene:
     silent_switches: bool = False  # where they hash: so no connection is ever steered
     known_routes: bool = False  # where they hash: every route's port was found beforehand
     ignores_ports: bool = False  # where they hash: by addresses alone, as the agents know
+    datagrams: bool = False  # where they hash: frames travel as datagrams, and not by TCP
     # Agents' Python takes so many times what that clock shows. With 0 it is only counted.
     processor_factor: float | None = None
     processor_clock: Callable[[], float] = time.thread_time

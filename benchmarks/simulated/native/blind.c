@@ -8,7 +8,7 @@ static int64_t missing;
 static double whole_s;
 
 static void wake_for(uint32_t next, uint32_t end) {
-    if (next < end) schedule(pieces[next].due_s + late_s(), &(Item){.kind = PIECE, .seq = next, .ack = end});
+    if (next < end) schedule(pieces[next].due_s + late_s(), &(Item){.kind = BLIND_PIECE, .seq = next, .ack = end});
 }
 
 /* Each host's pieces are by `due_s`, and end where `ends` says. They must outlive their step. */

@@ -151,7 +151,8 @@ static int64_t handle(const Item *item) {
     case DATAGRAM: return news(DATAGRAM_CAME, item->subject);
     case BELL: return news(BELL_RANG, item->subject);
     case WAKE: return host_wake(item), NO_NEWS;
-    case PIECE: return blind_send(item), NO_NEWS;
+    case BLIND_PIECE: return blind_send(item), NO_NEWS;
+    case UNIT: return burst_arrive(item), NO_NEWS;
     default: return tcp_handle(item);
     }
 }
@@ -184,7 +185,7 @@ API int64_t sim_run(double until_s) {
 
 /* Forgets the last simulation. `wires` gets the new one's links, for Python to fill in. */
 API State *sim_reset(int host_count, int link_count, uint64_t seed, Wire **wires) {
-    clock_reset(), foresight_reset(), tcp_reset(), hosts_reset(host_count);
+    clock_reset(), foresight_reset(), tcp_reset(), bursts_reset(), hosts_reset(host_count);
     *wires = links_reset(link_count);
     all = (State){.random = seed};
     return &all;

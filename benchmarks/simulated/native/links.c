@@ -20,13 +20,15 @@ API uint32_t sim_way(const uint16_t *links, int count) {
 }
 
 /* The four links that follow so many fours, as an `Item` holds them. */
-uint64_t way_links(uint32_t way, int fours, uint8_t *next_fours) {
-    const uint16_t *next = &ways[way + 4 * (uint32_t)fours];
+uint64_t listed_links(const uint16_t *list, int fours, uint8_t *next_fours) {
+    const uint16_t *next = list + 4 * fours;
     uint64_t links = 0;
     for (int shift = 0; shift < 64 && *next; shift += 16) links |= (uint64_t)*next++ << shift;
     *next_fours = *next ? (uint8_t)(fours + 1) : 0;
     return links;
 }
+
+uint64_t way_links(uint32_t way, int fours, uint8_t *next_fours) { return listed_links(&ways[way], fours, next_fours); }
 
 /* A datagram's fragments travel, and are lost, together. Its `seq` is its way. */
 API void sim_datagram(uint32_t way, int size, uint32_t name) {
@@ -44,12 +46,14 @@ void link_prefetch(const Item *item) {
 
 inline __attribute__((always_inline)) void cross(const Item *item, double now_s) {
     Wire *wire = &wires[(uint16_t)item->links - 1];
-    uint32_t count = item->kind == SEGMENT && item->size ? packets_in(item) : 1, kept = count;
-    double bytes = item->size + count * PACKET_OVERHEAD, wait_s = fmax(wire->free_s - now_s, 0);
+    bool is_unit = item->kind == UNIT;
+    uint32_t count = is_unit ? item->ack : item->kind == SEGMENT && item->size ? packets_in(item) : 1, kept = count;
+    uint32_t packet_bytes = is_unit ? item->serial : MSS + PACKET_OVERHEAD;
+    double bytes = item->size + !is_unit * count * PACKET_OVERHEAD, wait_s = fmax(wire->free_s - now_s, 0);
     if (!(wire->rate > 0 && wait_s * wire->rate + bytes <= wire->room_bytes)) {
         double room_bytes = wire->rate > 0 ? fmax(wire->room_bytes - wait_s * wire->rate, 0) : 0;
-        kept = LESSER((uint32_t)(room_bytes / (MSS + PACKET_OVERHEAD)), count - 1);
-        bytes = kept * (MSS + PACKET_OVERHEAD);
+        kept = LESSER((uint32_t)(room_bytes / packet_bytes), count - 1);
+        bytes = kept * packet_bytes;
     }
     if (kept) wire->free_s = now_s + wait_s + bytes / wire->rate; /* even if they are then lost */
     for (uint32_t i = wire->loss > 0 ? kept : 0; i--;) kept -= chance() < wire->loss;
@@ -57,13 +61,17 @@ inline __attribute__((always_inline)) void cross(const Item *item, double now_s)
         wire->drops += count - kept;
         if (item->kind == DATAGRAM) all.lost_datagrams++;
         if (item->kind == SEGMENT) tcp_dropped(item->subject);
+        if (is_unit) burst_end(item, kept, count - kept, INFINITY);
         if (!kept) return;
     }
     wire->bytes += bytes, wire->longest_s = fmax(wire->longest_s, wait_s);
     double at_s = wire->free_s + wire->latency_s;
     uint64_t links = item->links >> 16;
     uint8_t fours = item->fours;
-    if (!links && fours) {
+    if (is_unit && !links) {
+        if (!fours) return burst_end(item, 0, kept, at_s);
+        links = listed_links(burst_links(item->subject), fours, &fours);
+    } else if (!links && fours) {
         links = way_links(item->kind == DATAGRAM ? item->seq : tcp_way(item->subject), fours, &fours);
     } else if (!links) { /* the receiving kernel is late, but keeps a connection's order */
         at_s = noticed_s((uint32_t)wire->head, at_s);
@@ -71,5 +79,6 @@ inline __attribute__((always_inline)) void cross(const Item *item, double now_s)
     }
     Item *next = schedule(at_s, item);
     next->links = links, next->fours = fours;
-    if (kept < count) next->size = kept * MSS & MOST_ITEM_BYTES;
+    if (kept < count) next->size = kept * (is_unit ? packet_bytes : MSS) & MOST_ITEM_BYTES;
+    if (is_unit) next->ack = kept;
 }

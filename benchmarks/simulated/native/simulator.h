@@ -17,7 +17,7 @@ typedef struct {
 
 extern State all;
 
-enum { SEGMENT, SYN, SYN_ACK, DATAGRAM, RETRANSMIT, DELAYED_ACK, SYN_AGAIN, WAKE, BELL, PIECE };
+enum { SEGMENT, SYN, SYN_ACK, DATAGRAM, RETRANSMIT, DELAYED_ACK, SYN_AGAIN, WAKE, BELL, BLIND_PIECE, UNIT };
 
 /* A packet on its way, or a train of them of which all but the last are full; or a timer. */
 typedef struct {
@@ -49,6 +49,7 @@ typedef struct {
 } Wire;
 
 Wire *links_reset(int count);
+uint64_t listed_links(const uint16_t *list, int fours, uint8_t *next_fours);
 uint64_t way_links(uint32_t way, int fours, uint8_t *next_fours);
 void link_prefetch(const Item *item);
 void cross(const Item *item, double now_s);
@@ -75,12 +76,27 @@ typedef struct {
 
 Socket *tcp_socket(uint32_t pipe);
 void hosts_reset(int count);
+Pump *host_pump(uint32_t index);
+Pump *host_enter(uint32_t index); /* and sets its clock */
+const uint8_t *frame_with_head(const uint8_t *head, size_t head_size); /* in `frame_room` */
 void host_receive(uint32_t pipe, const uint8_t *head, size_t head_size);
 void host_prefetch(const Socket *socket);
 void host_serve(uint32_t index);
 void host_wake(const Item *item);
 void host_repeat(const Socket *socket);
 void host_lose(uint32_t pipe, int cause);
+
+/* switches.c */
+enum { MOST_HASHED_LINKS = 16 };
+API int sim_hashed_way(uint32_t port, uint32_t entry, uint32_t source_port, uint16_t *links);
+uint32_t link_head(uint32_t link);
+
+/* bursts.c */
+void bursts_reset(void);
+void bursts_send(uint32_t host);
+const uint16_t *burst_links(uint32_t number);
+void burst_end(const Item *item, uint32_t first, uint32_t count, double landed_s); /* infinite if they are lost */
+void burst_arrive(const Item *item);
 
 /* blind.c */
 void blind_send(const Item *item);

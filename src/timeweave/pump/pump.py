@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import count
 from math import inf
-from typing import Protocol, cast
+from typing import NamedTuple, Protocol, cast
 
 import numpy as np
 
@@ -42,6 +42,7 @@ Lane = bytes  # names one route's connection; only whoever dials can read it
 _WHOLE, _LOST, _DIAL, _BROKEN, _OUTPUT, _STARVED = range(6)
 _EVENT = struct.Struct(f"Qii{NAME_BYTES}s4x")
 _ROUTE = struct.Struct("PPPPd")
+_SPRAYING = struct.Struct("Qiiii")
 _PACKING = struct.Struct("Pd")
 _START = struct.Struct(f"QQIIqddd{_ROUTE.size}sP{_PACKING.size}s")
 _DIALLED = bytes(NAME_BYTES - LANE_BYTES)
@@ -57,6 +58,15 @@ _whole = (ctypes.c_int * 1)()
 _pulled = np.empty(_PULL_BYTES, np.uint8)
 
 
+class Burst(NamedTuple):
+    """Datagrams end to end, of which all but the last have `datagram_bytes`."""
+
+    lane: Lane
+    port: int  # which of the sender's source ports
+    data: bytes
+    datagram_bytes: int
+
+
 class Transport(Protocol):
     """Whoever makes a pump's connections."""
 
@@ -67,7 +77,10 @@ class Transport(Protocol):
         """A connection has ended, with this errno. It has a lane if this host dialled it."""
 
     def output(self, handle: int) -> None:
-        """A connection in memory has bytes. It gets no more until `pull` has taken them all."""
+        """A connection in memory has bytes. It gets no more until `pull` has taken them all.
+
+        A handle of 0 stands for datagrams, which `pull_burst` takes.
+        """
 
 
 def _lane(lane: Lane) -> Lane:
@@ -99,7 +112,7 @@ class Pump(_Handle):
         if not self.address:
             raise TimeweaveError("the pump cannot start: too few descriptors or threads")
         native.pump_codec(self.address, ctypes.byref(CODEC))
-        self.threads = threads
+        self.threads, self.sprays = threads, False
         self.doorbell: int = native.pump_doorbell(self.address)  # readable: call `dispatch`
         # A hint to the thread that watches the doorbell: a short step goes on, or has just ended.
         self.stay_awake: Callable[[bool], None] = lambda _: None
@@ -161,6 +174,18 @@ class Pump(_Handle):
         """Drop a connection. The frames on it are lost."""
         native.pump_reset(self.address, name.ljust(NAME_BYTES, b"\0"), cause)
 
+    def spray(
+        self, seed: int, datagram_bytes: int, burst_bytes: int, ports: int, home: int = 0
+    ) -> None:
+        """Let its nets send frames as datagrams. native/pump.h explains the numbers."""
+        given = _SPRAYING.pack(seed, datagram_bytes, burst_bytes, ports, home)
+        if not native.pump_spray(self.address, given):
+            raise TimeweaveError(
+                f"datagrams of {datagram_bytes} bytes cannot leave in bursts of {burst_bytes} "
+                f"from {ports} ports"
+            )
+        self.sprays = True
+
     def relay_room(self, room_bytes: int = -1) -> int:
         """Set how much it may hold for other hosts, if given. Returns how much it holds."""
         return native.pump_relay_room(self.address, room_bytes)
@@ -192,6 +217,17 @@ class Pump(_Handle):
         """One or more whole frames; empty if none wait."""
         length = native.pump_pull(self.address, handle, _pulled.ctypes.data, _PULL_BYTES)
         return _pulled[:length].tobytes()
+
+    def push_burst(self, back: Lane, data: bytes, datagram_bytes: int = 0) -> None:
+        """Datagrams end to end, or by default one. `back` is the lane to their sender."""
+        native.pump_push_burst(self.address, _lane(back), data, len(data), datagram_bytes)
+
+    def pull_burst(self) -> Burst | None:
+        way, size = ctypes.create_string_buffer(LANE_BYTES + 1), ctypes.c_int64()
+        length = native.pump_pull_burst(self.address, way, _pulled.ctypes.data, ctypes.byref(size))
+        if not length:
+            return None
+        return Burst(way.raw[:-1], way.raw[-1], _pulled[:length].tobytes(), size.value)
 
 
 class Net(_Handle):
@@ -227,6 +263,20 @@ class Net(_Handle):
         if number < 0:
             raise TimeweaveError("a path is too long, or leaves its fabric")
         return number
+
+    def spray(self, sprays: bool) -> bool:
+        """Whether frames travel as datagrams from now on, which they can if the pump `sprays`."""
+        return bool(native.pump_net_spray(self.pump.address, self.address, sprays))
+
+    def set_ends(self, host: int, numbers: Sequence[int], leaf: int) -> None:
+        """Direct datagrams to a host may take the ports of any of these paths."""
+        packed, net = struct.pack(f"{len(numbers)}i", *numbers), (self.pump.address, self.address)
+        if not native.pump_net_ends(*net, host, packed, len(numbers), leaf):
+            raise TimeweaveError("a host's ends are a few paths that go straight to it")
+
+    def greet(self, number: int) -> None:
+        """Try a way along a path, ahead of its first datagrams."""
+        native.pump_greet(self.pump.address, self.address, number)
 
     def share_sheaf(self, number: int, like: int, packet_bytes: int) -> None:
         """A long path's frames will leave by the sheaf of path `like`, which may be itself."""

@@ -131,6 +131,8 @@ class Choices:
         the port that slowed with the most left to send would be busy long after the others.
         """
         ports = self.fabric.table.links_out[self.paths.me]
+        if self.paths.sprays:
+            return None
         if not self._reflexes and not (len(ports) > 1 and all(map(slow.get, ports))):
             return None
         dead = frozenset(link for link, left in slow.items() if not left)

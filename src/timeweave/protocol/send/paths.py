@@ -12,6 +12,7 @@ from timeweave.protocol.advice import link_type
 from timeweave.protocol.fabric import Fabric, salted
 from timeweave.protocol.send.bonds import Bonds
 from timeweave.protocol.send.bypasses import Bypasses
+from timeweave.protocol.send.ends import Ends
 from timeweave.protocol.send.fans import Fans
 from timeweave.protocol.send.neighbours import Neighbours
 from timeweave.protocol.send.onward import with_onward_stripes
@@ -34,6 +35,8 @@ class Paths:
         self.net = Net(pump, self.link_count + hosts, hosts, tuning.POLICY)
         self.net.set_ports([head < hosts for head in fabric.table.head])
         self.suspects = Suspects(fabric, self.net.crossed_s)
+        self.can_spray = pump.sprays and not fabric.knows_routes
+        self.sprays, self.ends = self.net.spray(self.can_spray), Ends(self)
         self.fans = Fans(self.net, fabric)
         self.take_for_blind(not fabric.knows_routes)
         self.neighbours, self.bypasses = Neighbours(self), Bypasses(self)
@@ -52,7 +55,7 @@ class Paths:
     def take_for_blind(self, bundled: bool, ports_count: bool = True) -> None:
         """As the coordinator does. Frames then leave by their paths' fans, if that can help."""
         self.bundled = bundled
-        self.net.set_blind(bundled and ports_count)
+        self.net.set_blind(bundled and ports_count and not self.sprays)
 
     def number(self, path: Path, stripe: int = 0, throughout: bool = False) -> int:
         """Each stripe of a path has a connection of its own, named by its lane's last byte.
@@ -84,6 +87,8 @@ class Paths:
             self.round_trips_s.append(round_trip_s)
             self.sheaves.add(number, path)
             self.bonds.consider(path)
+            if self.can_spray and not relays:
+                self.ends.consider(path)
         return number
 
     def drop_lanes(self, switches: Collection[int]) -> None:

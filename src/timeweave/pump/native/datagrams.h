@@ -21,7 +21,8 @@ typedef struct {
 
 /* What every datagram begins with. */
 typedef struct {
-    uint32_t check;   /* of the rest of its head or receipt, by the cluster's secret */
+    uint64_t ticket;  /* the carrier's own, to admit it by */
+    uint32_t check;   /* of what follows in its head or receipt, by the cluster's secret */
     uint32_t stamp;   /* when the piece or the scout left, in STAMP_S of its sender's clock */
     uint64_t channel; /* drawn by the host that opened it. The lowest bit is set on the way back to that host */
     uint32_t message;
@@ -39,7 +40,7 @@ typedef struct {
     uint16_t flow, progress; /* which step it is of, and how far its sender has got in that */
     uint16_t home;           /* `Spraying.home` of its sender */
 } Head;
-static_assert(sizeof(Head) == 40, "it has no padding, which would go unchecked");
+static_assert(sizeof(Head) == 48, "it has no padding, which would go unchecked");
 
 typedef struct {
     Label label;
@@ -48,7 +49,7 @@ typedef struct {
     float held_s; /* from then until this left */
     uint16_t first, verdict;
 } Receipt;
-static_assert(sizeof(Receipt) == 48, "likewise");
+static_assert(sizeof(Receipt) == 56, "likewise");
 
 /* Datagrams that one system call can send. All but the last have `datagram_bytes`. */
 typedef struct {

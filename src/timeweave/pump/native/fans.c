@@ -367,22 +367,14 @@ static bool is_crowded(const Net *net, const Path *path, double now_s) {
     return fan->count < STRANDS && working < WORKING_STRANDS && queue_bytes > FIRST_WIDER_BYTES + (working - 1) * WIDER_BYTES;
 }
 
-static Net *net_of(Pump *pump, const Header *answer) {
-    EACH(node, &pump->nets) {
-        Net *net = OWNER(node, Net, node);
-        if (net->serial == answer->net && answer->path < (uint32_t)net->path_count) return net;
-    }
-    return NULL;
-}
-
 void fan_answer(Pump *pump, Connection *from, Header ping, double arrived_s) {
     Header pong = {.kind = PONG, .net = ping.net, .path = ping.path, .sent_s = ping.sent_s, .received_s = arrived_s};
     if (!from->dead) send_bare(pump, from, pong);
 }
 
 void fan_hear(Pump *pump, const Connection *from, const Header *answer) {
-    Net *net = net_of(pump, answer);
-    Fan *fan = net ? net->paths[answer->path]->fan : NULL;
+    Net *net = net_of(pump, answer->net);
+    Fan *fan = net && answer->path < (uint32_t)net->path_count ? net->paths[answer->path]->fan : NULL;
     int place = place_of(fan, from);
     if (place < 0) return;
     double now_s = clock_s(pump);
@@ -501,7 +493,7 @@ static double look_at_sent(Pump *pump, Task *task, double now_s) {
 }
 
 double fan_look(Pump *pump, Run *run, double now_s) {
-    if (run->stopping || !run->net->fans.newest) return INFINITY;
+    if (run->stopping || !run->net->fans.newest || (run->net->sprays && list_empty(&run->net->fans.held))) return INFINITY;
     look_far_ahead(pump, run, now_s);
     double next_s = look_ahead(pump, run, now_s);
     next_s = fmin(next_s, look_at_held(pump, &run->net->fans, now_s));

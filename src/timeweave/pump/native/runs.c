@@ -329,6 +329,7 @@ int64_t pump_stop(Pump *pump, Run *run, Logged *log, int retire) {
         send_withdraw(pump, task);
         if (log) log[i] = (Logged){task->sent_s, task->acknowledged_s, task->path};
     }
+    flow_leave(pump, run);
     EACH(node, &run->early) drop_early(pump, node);
     pump->wide_runs -= (run->start.flags & WIDE) != 0;
     pump->long_runs -= !(run->start.flags & SHORT);

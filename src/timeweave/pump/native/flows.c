@@ -1,0 +1,131 @@
+/* A *flow* is one group's datagrams from this host. It has one window for all of its peers, since a
+ * pair has too few packets for a window of its own. The timetable is only its greatest pace.
+ *
+ * The window grows while units meet less queue than the target, and shrinks while they meet more or
+ * are lost. Heads tell how far their senders have got. A host that lags behind its group puts up with
+ * a longer queue, so the others give way to it, and all end together.
+ */
+#include "spray.h"
+
+static const double RELAYS_WINDOW_BYTES = 256 << 10; /* at first: a relay knows nothing of the step */
+
+void flow_init(Flow *flow) {
+    *flow = (Flow){.window_bytes = INFINITY, .wake_s = INFINITY};
+    Node *nodes[] = {&flow->node, &flow->stirred, &flow->line, &flow->fresh, &flow->late};
+    for (size_t i = 0; i < sizeof nodes / sizeof *nodes; i++) list_init(nodes[i]);
+}
+
+/* The latest to be asked for are the first to be searched. */
+Flow *flow_of(Pump *pump, uint64_t group) {
+    Node *flows = &pump->spray->flows, *node = flows->next;
+    while (node != flows && OWNER(node, Flow, node)->group != group) node = node->next;
+    Flow *flow = node != flows ? OWNER(node, Flow, node) : resize(NULL, sizeof(Flow));
+    if (node == flows) {
+        flow_init(flow);
+        flow->group = group, flow->window_bytes = RELAYS_WINDOW_BYTES, flow->least_bytes = pump->spray->given.datagram_bytes;
+    }
+    list_remove(&flow->node);
+    list_put(flows->next, &flow->node);
+    flow->used_s = clock_s(pump);
+    return flow;
+}
+
+void flow_stir(Spray *spray, Flow *flow) {
+    if (list_empty(&flow->stirred)) list_put(&spray->stirred, &flow->stirred);
+}
+
+/* A step opens with the window that its timetable needs, unless the last one ended with less. */
+static void begin(Pump *pump, Run *run) {
+    Spray *spray = pump->spray;
+    Flow *flow = run->flow = flow_of(pump, run->start.group);
+    double bytes = 1, latencies = 0, busy_s = 0;
+    for (const Task *task = run->tasks; task < run->tasks + run->program->send_count; task++) {
+        const Path *path = run->net->paths[task->own];
+        double length = row_of(task)->length + (double)sizeof(Header);
+        bytes += length, latencies += length * path->latency_s / path->lane_count;
+        busy_s += length / (path->bytes_per_s * path->lane_count);
+    }
+    bool is_new = !flow->span_s;
+    flow->users++, flow->run = run;
+    flow->step = (uint16_t)((run->start.group + run->start.step * 0x9E3779B9u + run->start.tag) % UINT16_MAX + 1);
+    flow->span_s = 1 / run->start.speed, flow->progress = flow->others = 0;
+    flow->queue_s = fmin(QUEUE_SHARE * FULL_QUEUE_BYTES * busy_s / bytes, STEP_SHARE * flow->span_s);
+    flow->trip_s = 2 * latencies / bytes + 3 * spray->noise_s + flow->queue_s + 4 * spray->given.datagram_bytes * busy_s / bytes;
+    double usual_bytes = fmin(bytes * run->coding.ratio * flow->trip_s / flow->span_s, bytes) + spray->given.datagram_bytes;
+    flow->least_bytes = fmax(LEAST_WINDOW * usual_bytes, spray->given.datagram_bytes);
+    flow->window_bytes = is_new ? usual_bytes : within(flow->window_bytes, LEAST_OPENING * usual_bytes, MOST_OPENING * usual_bytes);
+}
+
+void flow_leave(Pump *pump, Run *run) {
+    Flow *flow = run->flow;
+    if (!flow) return;
+    flow->users--, flow->used_s = clock_s(pump);
+    if (flow->run == run) flow->run = NULL, flow->step = 0;
+}
+
+bool flow_expects_more(const Flow *flow) { return flow->run && flow->run->progress.unsent; }
+
+static bool has_room(const Flow *flow) { return flow->queued_bytes + flow->flying_bytes < AHEAD * flow->window_bytes; }
+
+/* For a send that is offered: whether it now waits. A resend does not, nor one that has waited for a relay. */
+bool flow_holds(Pump *pump, Task *task) {
+    Run *run = task->run;
+    if (task->stage == BLOCKED && task->in_line) return true;
+    task->in_line = false;
+    if (!run->net->sprays || run->start.flags & (TINY | URGENT)) return false;
+    if (!run->flow) begin(pump, run);
+    if (task->stage != WAITING || (list_empty(&run->flow->line) && has_room(run->flow))) return false;
+    task->stage = BLOCKED, task->in_line = true, task->first_s = clock_s(pump);
+    list_put(&run->flow->line, &task->line);
+    return true;
+}
+
+void flow_admit(Pump *pump, Flow *flow) {
+    while (!list_empty(&flow->line) && has_room(flow)) {
+        Task *task = OWNER(flow->line.next, Task, line);
+        task->in_line = false;
+        send_offer(pump, task);
+    }
+}
+
+/* From a send's launch until its frame is built, or it is withdrawn. */
+void flow_reserve(Task *task) {
+    Flow *flow = task->run->flow;
+    task->in_line = false;
+    if (!flow || !task->connection->channel) return;
+    if (task->attempts == 1) flow->progress = fmax(flow->progress, row_of(task)->due_s);
+    if (!task->connection->channel->silent_s) flow->queued_bytes += task->reserved_bytes = task->wire_bytes;
+}
+
+void flow_release(Pump *pump, Task *task) {
+    if (!task->reserved_bytes) return;
+    task->run->flow->queued_bytes -= task->reserved_bytes;
+    task->reserved_bytes = 0;
+    flow_stir(pump->spray, task->run->flow);
+}
+
+void flows_hear(Spray *spray, const Head *head) {
+    int searched = 0;
+    spray->bytes_per_s = rate_of(head->speed);
+    EACH(node, &spray->flows) {
+        Flow *flow = OWNER(node, Flow, node);
+        if (!head->flow || searched++ == MOST_SEARCHED) return;
+        if (flow->step != head->flow) continue;
+        flow->others += ((double)head->progress / UINT16_MAX - flow->others) / OTHERS;
+        return;
+    }
+}
+
+void flow_lost(Flow *flow, int bytes) { flow->window_bytes = fmax(flow->window_bytes - LOSS_CUT * bytes, flow->least_bytes); }
+
+void flow_answered(Spray *spray, Flow *flow, const Channel *channel, int bytes, Delay delay) {
+    if (flow == &spray->prompt) return;
+    if (!flow->trip_s) flow->trip_s = delay.trip_s + spray->noise_s;
+    double usual_s = delay_target_s(spray, channel, flow);
+    double lag = flow->others ? (flow->others - flow->progress) * flow->span_s / flow->trip_s : 0;
+    double target_s = usual_s * within(1 + LAG_GAIN * lag, LEAST_TARGET, MOST_TARGET);
+    double change = GROWTH * within((target_s - fmax(delay.queue_s, 0)) / fmin(flow->trip_s, 8 * usual_s), -1, 1);
+    if (change < 0 || flow->flying_bytes > flow->window_bytes / 2)
+        flow->window_bytes = fmax(flow->window_bytes + change * bytes, flow->least_bytes);
+    flow->trip_s += (fmax(delay.trip_s, STAMP_S) - flow->trip_s) * fmin(bytes / flow->window_bytes / 2, 0.1);
+}

@@ -1,0 +1,277 @@
+/* What the files of the datagram transport share. datagrams.h has what goes on the wire, and
+ * journal/datagrams.md the designs that lost.
+ *
+ * channels.c   a connection's frames become messages, each kept until its receiver has it whole
+ * units.c      a message's pieces leave in units, which are answered or sent again
+ * ways.c       which ports and which source port a unit takes
+ * delays.c     what a receipt shows of queues and round trips
+ * flows.c      a group's window on this host
+ * arrivals.c   the receiver's side
+ * pieces.c     all that touches a message's bytes
+ */
+#pragma once
+
+#include "datagrams.h"
+
+/* A flow aims at a queue, its *target*: the lesser of these shares, and the hosts' noise. */
+#define QUEUE_SHARE 0.25 /* of a full queue: links stay busy, and bursts still fit */
+#define STEP_SHARE 0.04  /* of the step, which ends about so much late */
+#define FULL_QUEUE_BYTES 1048576.0 /* a usual switch's */
+#define FIRST_NOISE_S 50e-6        /* until a host has measured how late hosts are */
+#define MOST_NOISE_S 0.003         /* longer delays are queues */
+
+#define GROWTH 0.3        /* of a window, in a round trip that is all queue and that finds none */
+#define LOSS_CUT 0.3      /* of the bytes of a unit that is overdue */
+#define LEAST_WINDOW 0.03 /* of what the timetable needs */
+#define LEAST_OPENING 0.25 /* of that, however small the last step's window became */
+#define MOST_OPENING 1.5  /* and however large, as when the others had ended */
+#define CATCH_UP 2.0      /* windows in a round trip, at most, so that a window is no burst */
+#define AHEAD 1.25        /* windows of frames are built, so that threads can work while others send */
+#define LAG_GAIN 1.0      /* targets, for each round trip by which a host lags behind its group */
+#define OTHERS 10.0       /* units in the running mean of how far the group has got */
+#define LEAST_TARGET 0.25 /* of the usual one, for a host that leads */
+#define MOST_TARGET 3.0   /* and for one that lags */
+
+#define UNIT_S 300e-6     /* on its links. Longer units cost less processor, and balance links worse */
+#define WINDOW_UNITS 4.0  /* at the least, or a window would be all or nothing */
+#define PATIENCE 2.0      /* mean deviations of a round trip, until a unit is overdue */
+#define HEDGE 1.0         /* and targets */
+#define BACK_OFF 1.5      /* of that time, with each further try */
+#define DEFERRAL 16.0     /* targets for which an overdue unit waits behind new ones: it may only be late */
+
+#define SCOUTING 0.3      /* scouts for each unit that meets its target, and a tenth of that with no queue */
+#define LOSS_SCOUTS 2.0   /* after a loss */
+#define MOVING 2.0        /* how readily a way gives place to a quicker one */
+#define JUMPING 2.0       /* and to a far quicker one */
+#define CLONING 0.5       /* the chance that a unit with no idle way copies a good one, and draws no new one */
+
+#define SILENT_SCOUTS 4.0  /* in each volley at a host that answers nothing */
+#define SILENT_SHARE 0.25  /* of its silence, between volleys */
+#define MOST_VOLLEY_GAP_S 0.25
+#define STUCK_S 10.0       /* of silence, which ends a channel, or a message that has come in part */
+#define IDLE_S 600.0       /* after which a channel or a flow is forgotten */
+
+enum { MOST_ENDS = 16, MOST_IDLE_WAYS = 4096, MOST_OPEN = 1 << 14, MOST_UNSENT_BYTES = 1 << 20 };
+enum { MOST_SEARCHED = 16 }; /* of the latest flows, for the one that a head names */
+enum { WHOLE_MESSAGE = 0x100 }; /* a receipt's verdict has this, and the cause of a refusal if there was one */
+
+/* One pair of ports between two hosts. */
+typedef struct {
+    uint8_t lane[LANE_BYTES];
+    int32_t path; /* that stands for it in its net; -1 for none */
+    float weight; /* of its chance to be drawn */
+} End;
+
+/* The ends among which a net's direct frames to one host may choose. */
+struct Ends {
+    uint64_t handle; /* of their channel */
+    int count, leaf;
+    End ends[];
+};
+
+/* What the round trips to one rack have been beyond their paths' own. One pair has too few. */
+typedef struct {
+    double queue_s, trip_s, spread_s;
+    double least_s, heard_s;
+} Region;
+
+/* A way as its channel knows it: the place of its end, and its source port. */
+typedef struct {
+    uint8_t end, port;
+} Draw;
+
+typedef struct {
+    Draw draw;
+    uint32_t used; /* in STAMP_S */
+} Idle;
+
+/* A message that has come in part. */
+typedef struct {
+    Buffer *buffer;
+    int piece_bytes, missing;
+    int users; /* its slot, and the threads that copy into it */
+    uint64_t got[];
+} Partial;
+
+typedef struct {
+    Partial *partial;
+    uint16_t verdict;
+} Slot;
+
+struct Channel {
+    Connection *connection;
+    uint64_t id;   /* as its datagrams to the far host have it */
+    uint16_t net;  /* the serial of the one whose paths its ends name */
+    int users;     /* threads that are reading it */
+    double latency_s, bytes_per_s; /* of its path, as far as they are known */
+    int link_count;
+    /* What it sends. `messages` is a ring from `oldest` to `next`, with NULL for those that have ended. */
+    struct Message **messages;
+    uint32_t oldest, next, mask;
+    int64_t unsent_bytes;
+    double heard_s, trip_s;
+    double silent_s, volley_s; /* since when it has answered nothing, or 0; and when its next scouts leave */
+    Node silent;               /* among the pump's */
+    Node parked, waiting;      /* meanwhile: its Units that are overdue, and its Messages that have not left */
+    /* Its ways. */
+    End *ends;
+    int end_count;
+    Idle *idle; /* a ring */
+    uint32_t idle_first, idle_count, idle_room;
+    Draw good, rival; /* the latest to be answered; and the latest that a scout has tried */
+    bool has_good;
+    double rival_queue_s, rival_s;
+    /* Its delays. */
+    int leaf;   /* or -1, and then it is a region by itself */
+    Region own;
+    Floor floor;
+    struct { Draw draw; double sent_s, queue_s; } last;
+    /* What it receives. `slots` is a ring from `base` on. */
+    Slot *slots;
+    uint32_t base, slot_room;
+    double came_s;
+};
+
+struct Flow {
+    Node node, stirred;
+    Node line;  /* Tasks that wait for the window */
+    Node fresh; /* Messages with pieces that have never left */
+    Node late;  /* Units that are overdue */
+    uint64_t group;
+    const Run *run; /* its latest, while that lasts */
+    int users;      /* runs and messages */
+    uint16_t step;  /* as heads name it */
+    double window_bytes, least_bytes, flying_bytes;
+    double queued_bytes; /* of frames that have passed the line, and have yet to leave */
+    double queue_s;      /* its target, less the noise; 0 if each channel has its own */
+    double trip_s, span_s;
+    double progress, others; /* on the timetable: of its latest frame, and of those that come */
+    double free_s, wake_s, used_s;
+};
+
+typedef struct Message {
+    Node line;  /* in its flow, or in its silent channel */
+    Node units;
+    Channel *channel;
+    Flow *flow;
+    Buffer *body, *rest;
+    uint32_t number;
+    int length, piece_bytes, piece_count;
+    int next, missing; /* its first piece that has never left; and how many are not known to have come */
+    bool is_waiting;   /* for its channel, so its flow does not count it */
+    uint64_t got[];
+} Message;
+
+typedef struct Unit {
+    Node in_message, late;
+    Message *message;
+    int first, count, bytes, tries;
+    int timer; /* its place in the pump's heap while it is in flight; else -1 */
+    Draw draw;
+    double sent_s, due_s; /* when it is overdue, and then when it may go again */
+    double rested_s;      /* since its way was last used */
+} Unit;
+
+struct Spray {
+    Spraying given;
+    uint64_t random;
+    Node flows, stirred; /* all Flows; and those that may be able to send */
+    Node silent;         /* Channels */
+    Flow prompt;         /* with no window: for answers, and for brief steps */
+    Burst *replies;      /* a ring of receipts, scouts and echoes */
+    uint32_t reply_first, reply_count, reply_room;
+    Unit **timers;
+    int timer_count, timer_room;
+    Region *regions; /* by leaf */
+    int region_count;
+    int64_t partial_count;
+    double noise_s;
+    double bytes_per_s; /* of the latest sender's links: a relay knows no other rate */
+    double wake_s, volley_s, sweep_s;
+    bool is_announced; /* in memory: an event has told of its bursts */
+};
+
+static inline bool has_bit(const uint64_t *bits, int place) { return bits[place / 64] >> place % 64 & 1; }
+static inline void set_bit(uint64_t *bits, int place) { bits[place / 64] |= UINT64_C(1) << place % 64; }
+static inline size_t bits_bytes(int count) { return (size_t)(count + 63) / 64 * sizeof(uint64_t); }
+static inline double within(double value, double least, double most) { return fmin(fmax(value, least), most); }
+static inline bool is_same(Draw a, Draw b) { return a.end == b.end && a.port == b.port; }
+static inline bool is_accepted(const Channel *channel) { return channel->id & 1; }
+
+/* Of so many pieces from this one on. */
+static inline int pieces_bytes(int length, int piece_bytes, int first, int count) {
+    return LESSER(count * piece_bytes, length - first * piece_bytes);
+}
+
+/* A rate as heads have it, to within 10%. */
+static inline uint8_t speed_of(double bytes_per_s) { return (uint8_t)within(4 * log2(bytes_per_s) + 0.5, 0, 255); }
+static inline double rate_of(uint8_t speed) { return exp2(speed / 4.0); }
+
+static inline uint64_t spray_bits(Spray *spray) {
+    uint64_t bits = spray->random += UINT64_C(0x9E3779B97F4A7C15);
+    bits = (bits ^ bits >> 30) * UINT64_C(0xBF58476D1CE4E5B9);
+    bits = (bits ^ bits >> 27) * UINT64_C(0x94D049BB133111EB);
+    return bits ^ bits >> 31;
+}
+
+static inline double spray_chance(Spray *spray) { return (double)(spray_bits(spray) >> 11) * 0x1p-53; }
+
+/* channels.c */
+Channel *channel_named(Pump *pump, uint64_t id, bool makes); /* by the id in a datagram that has come */
+void channel_hear(Pump *pump, Channel *channel, double now_s);
+void channel_fall_silent(Pump *pump, Channel *channel, double now_s);
+void channel_review(Pump *pump, Channel *channel);
+double channels_look(Pump *pump, double now_s);
+Message *message_of(const Channel *channel, uint32_t number);
+bool message_is_wanted(Pump *pump, const Message *message);
+void message_settle(Pump *pump, Message *message, const Receipt *receipt, double arrived_s);
+void message_end(Pump *pump, Message *message);
+void message_queue(Message *message, Node *line); /* in its flow's line or its channel's; NULL for neither */
+
+/* units.c */
+Burst *spray_reply(Spray *spray); /* room for one; NULL if too many wait */
+void unit_end(Pump *pump, Unit *unit);
+void unit_hear(Pump *pump, const Receipt *receipt, double arrived_s);
+
+/* ways.c */
+Way way_of(const Channel *channel, Draw draw);
+void way_report(Pump *pump, const Channel *channel, Draw draw, int bytes, double queue_s); /* as `net_note_unit` */
+void way_choose(Pump *pump, Unit *unit, double now_s);
+void way_keep(Channel *channel, Draw draw, double used_s);
+void way_answered(Pump *pump, const Unit *unit, double queue_s, double trip_s);
+void way_lost(Pump *pump, const Unit *unit, double now_s);
+void way_arrived(Channel *channel, const uint8_t *back, const Label *label);
+void ways_scout(Pump *pump, Channel *channel, int count);
+void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arrived_s);
+
+/* delays.c */
+typedef struct {
+    double sent_s, trip_s, queue_s;
+} Delay;
+
+Region *region_of(Spray *spray, Channel *channel);
+double delay_target_s(const Spray *spray, const Channel *channel, const Flow *flow);
+double delay_patience_s(Spray *spray, Channel *channel, const Flow *flow);
+Delay delay_measure(Spray *spray, Channel *channel, const Receipt *receipt, int bytes, double arrived_s);
+void delay_learn(Spray *spray, Channel *channel, const Flow *flow, Delay delay);
+
+/* flows.c */
+void flow_init(Flow *flow);
+Flow *flow_of(Pump *pump, uint64_t group);
+void flow_stir(Spray *spray, Flow *flow);
+bool flow_expects_more(const Flow *flow);
+void flow_admit(Pump *pump, Flow *flow);
+void flow_answered(Spray *spray, Flow *flow, const Channel *channel, int bytes, Delay delay);
+void flow_lost(Flow *flow, int bytes); /* or negative, for bytes that were only late */
+void flows_hear(Spray *spray, const Head *head);
+
+/* arrivals.c */
+/* So many pieces of one unit, each `stride` after the last. `head` is the first's, with the last's count. */
+void pieces_arrive(Pump *pump, const uint8_t *back, const Head *head, int count, const uint8_t *bytes, size_t stride,
+                   double arrived_s);
+void bare_arrive(Pump *pump, const uint8_t *back, const void *datagram, double arrived_s); /* any other, checked */
+void slots_clear(Pump *pump, Channel *channel, bool only_partial);
+
+/* pieces.c; these run without the lock */
+void piece_keep(uint8_t *into, const uint8_t *piece, size_t length);
+int message_read(Pump *pump, Connection *from, const uint8_t *bytes, size_t length, double arrived_s); /* returns why not */

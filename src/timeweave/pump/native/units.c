@@ -1,0 +1,299 @@
+/* A message's pieces leave in units. A unit is in flight until its receipt comes or it is overdue,
+ * and then the pieces of it that are missing go again.
+ */
+#include "spray.h"
+
+enum { MOST_REPLIES = 1 << 16, SILENT_TRIES = 2 };
+static const double MOST_BACK_OFF_S = 1.0;
+
+Burst *spray_reply(Spray *spray) {
+    if (spray->reply_count == MOST_REPLIES) return NULL;
+    if (spray->reply_count == spray->reply_room) {
+        uint32_t room = spray->reply_room;
+        spray->replies = resize(spray->replies, (spray->reply_room = room ? 2 * room : 16) * sizeof(Burst));
+        memmove(spray->replies + room, spray->replies, spray->reply_first * sizeof(Burst));
+    }
+    return &spray->replies[(spray->reply_first + spray->reply_count++) & (spray->reply_room - 1)];
+}
+
+/* The heap of the units in flight, soonest overdue first. */
+
+static void timer_place(Spray *spray, Unit *unit, int place) {
+    Unit **heap = spray->timers;
+    for (; place && heap[(place - 1) / 2]->due_s > unit->due_s; place = (place - 1) / 2)
+        (heap[place] = heap[(place - 1) / 2])->timer = place;
+    for (int child; (child = 2 * place + 1) < spray->timer_count; place = child) {
+        child += child + 1 < spray->timer_count && heap[child + 1]->due_s < heap[child]->due_s;
+        if (heap[child]->due_s >= unit->due_s) break;
+        (heap[place] = heap[child])->timer = place;
+    }
+    (heap[place] = unit)->timer = place;
+}
+
+static void take_off(Spray *spray, Unit *unit) {
+    if (spray->timer_count == spray->timer_room)
+        spray->timers = resize(spray->timers, (size_t)(spray->timer_room = 2 * spray->timer_room + 64) * sizeof(Unit *));
+    timer_place(spray, unit, spray->timer_count++);
+    unit->message->flow->flying_bytes += unit->bytes;
+}
+
+static void land(Spray *spray, Unit *unit) {
+    Unit *last = spray->timers[--spray->timer_count];
+    if (last != unit) timer_place(spray, last, unit->timer);
+    unit->timer = -1;
+    unit->message->flow->flying_bytes -= unit->bytes;
+    flow_stir(spray, unit->message->flow);
+}
+
+static Unit *unit_new(Message *message, int first, int count) {
+    Unit *unit = resize(NULL, sizeof(Unit));
+    *unit = (Unit){.message = message, .first = first, .count = count, .timer = -1};
+    list_init(&unit->in_message), list_init(&unit->late);
+    list_put(&message->units, &unit->in_message);
+    return unit;
+}
+
+/* One that is still in flight has only been passed by the receipt that ended its message. */
+void unit_end(Pump *pump, Unit *unit) {
+    if (unit->timer >= 0) {
+        way_keep(unit->message->channel, unit->draw, unit->sent_s);
+        land(pump->spray, unit);
+    }
+    list_remove(&unit->in_message), list_remove(&unit->late);
+    free(unit);
+}
+
+/* Sending */
+
+static int most_pieces(const Spray *spray, const Message *message) {
+    double bytes = fmin(UNIT_S * message->channel->bytes_per_s, message->flow->window_bytes / WINDOW_UNITS);
+    bytes = fmin(bytes, spray->given.burst_bytes);
+    return (int)within(bytes / (message->piece_bytes + (int)sizeof(Head)), 1, MOST_BURST);
+}
+
+/* NULL if its channel is silent. A message's units are of about one size. */
+static Unit *cut_fresh(Pump *pump, Message *message) {
+    if (message->channel->silent_s) return message_queue(message, &message->channel->waiting), NULL;
+    int left = message->piece_count - message->next, most = most_pieces(pump->spray, message);
+    int units = (left + most - 1) / most;
+    Unit *unit = unit_new(message, message->next, (left + units - 1) / units);
+    Node *place = message->line.next;
+    message_queue(message, NULL);
+    if ((message->next += unit->count) < message->piece_count) message_queue(message, place);
+    channel_review(pump, message->channel);
+    return unit;
+}
+
+/* Leaves an overdue unit with its first run of missing pieces. NULL if it is not to go now. */
+static Unit *cut_late(Pump *pump, Unit *unit) {
+    Message *message = unit->message;
+    int end = unit->first + unit->count, count = 0, most = most_pieces(pump->spray, message);
+    if (!message_is_wanted(pump, message)) return message_end(pump, message), NULL;
+    if (message->channel->silent_s) return list_put(&message->channel->parked, &unit->late), NULL;
+    while (unit->first < end && has_bit(message->got, unit->first)) unit->first++;
+    while (unit->first + count < end && count < most && !has_bit(message->got, unit->first + count)) count++;
+    if (!count) return unit_end(pump, unit), NULL;
+    if (unit->first + count < end) {
+        Unit *rest = unit_new(message, unit->first + count, end - unit->first - count);
+        rest->tries = unit->tries, rest->due_s = unit->due_s;
+        list_put(&unit->late, &rest->late);
+    }
+    unit->count = count;
+    list_remove(&unit->late);
+    return unit;
+}
+
+static Unit *next_unit(Pump *pump, Flow *flow, double now_s) {
+    while (flow->flying_bytes < flow->window_bytes) {
+        Unit *late = list_empty(&flow->late) ? NULL : OWNER(flow->late.next, Unit, late), *unit;
+        bool has_fresh = !list_empty(&flow->fresh), is_ending = !has_fresh && !flow_expects_more(flow);
+        double late_s = !late ? INFINITY : is_ending ? now_s : late->due_s;
+        double at_s = fmax(has_fresh ? now_s : late_s, flow->free_s);
+        if (at_s > now_s) {
+            pump->spray->wake_s = fmin(pump->spray->wake_s, flow->wake_s = at_s);
+            break;
+        }
+        if ((unit = late_s <= now_s ? cut_late(pump, late) : cut_fresh(pump, OWNER(flow->fresh.next, Message, line)))) return unit;
+    }
+    return NULL;
+}
+
+static double patience_s(Spray *spray, const Unit *unit) {
+    Channel *channel = unit->message->channel;
+    double first_s = delay_patience_s(spray, channel, unit->message->flow);
+    if (unit->tries < 2) return first_s;
+    return fmax(fmin(first_s * pow(BACK_OFF, unit->tries - 1), fmax(MOST_BACK_OFF_S, first_s)), BACK_OFF * channel->trip_s);
+}
+
+static void launch(Pump *pump, Unit *unit, Burst *burst, double now_s) {
+    Spray *spray = pump->spray;
+    Message *message = unit->message;
+    Channel *channel = message->channel;
+    Flow *flow = message->flow;
+    way_choose(pump, unit, now_s);
+    unit->bytes = pieces_bytes(message->length, message->piece_bytes, unit->first, unit->count);
+    unit->sent_s = now_s, unit->due_s = now_s + patience_s(spray, unit), unit->tries++;
+    take_off(spray, unit);
+    flow->free_s = fmax(flow->free_s, now_s - 3 * spray->noise_s) + unit->bytes * flow->trip_s / (CATCH_UP * flow->window_bytes);
+    *burst = (Burst){
+        .way = way_of(channel, unit->draw),
+        .count = unit->count,
+        .datagram_bytes = sizeof(Head) + (size_t)LESSER(message->piece_bytes, unit->bytes),
+        .bytes = (size_t)unit->bytes + (size_t)unit->count * sizeof(Head),
+        .head = {
+            .label = {0, 0, ticks(now_s), channel->id, message->number, PIECE, unit->draw.port, unit->draw.end, (uint8_t)unit->count},
+            .length = (uint32_t)message->length & 0xFFFFFF,
+            .speed = speed_of(channel->bytes_per_s),
+            .piece = (uint16_t)unit->first,
+            .piece_bytes = (uint16_t)message->piece_bytes,
+            .behind = (uint16_t)(message->number - channel->oldest),
+            .flow = flow->step,
+            .progress = (uint16_t)(within(flow->progress, 0, 1) * UINT16_MAX),
+            .home = (uint16_t)spray->given.home,
+        },
+        .body = message->body,
+        .rest = message->rest,
+    };
+    message->body->borrowers++;
+    if (message->rest) message->rest->borrowers++;
+}
+
+bool spray_is_ready(const Pump *pump) {
+    return pump->spray && (pump->spray->reply_count || !list_empty(&pump->spray->stirred));
+}
+
+/* Replies go first, since they are timed. Then the flows take turns. */
+int spray_take(Pump *pump, Burst *bursts, int most) {
+    Spray *spray = pump->spray;
+    double now_s = clock_s(pump);
+    int count = 0;
+    while (count < most && spray_is_ready(pump)) {
+        if (spray->reply_count) {
+            Burst *reply = &bursts[count++];
+            *reply = spray->replies[spray->reply_first];
+            spray->reply_first = (spray->reply_first + 1) & (spray->reply_room - 1), spray->reply_count--;
+            if (reply->label.kind == SCOUT) reply->label.stamp = ticks(now_s);
+            else reply->receipt.held_s = (float)(now_s - reply->receipt.arrived_s);
+            continue;
+        }
+        Flow *flow = OWNER(spray->stirred.next, Flow, stirred);
+        Unit *unit = next_unit(pump, flow, now_s);
+        if (unit) launch(pump, unit, &bursts[count++], now_s), list_put(&spray->stirred, &flow->stirred);
+        else flow_admit(pump, flow), list_remove(&flow->stirred);
+    }
+    return count;
+}
+
+void spray_sent(Pump *pump, Burst *bursts, int count) {
+    for (int i = 0; i < count; i++) buffer_give(pump, bursts[i].body), buffer_give(pump, bursts[i].rest);
+}
+
+/* Hearing */
+
+static void defer(Spray *spray, Unit *unit, double at_s) {
+    unit->due_s = at_s;
+    list_put(&unit->message->flow->late, &unit->late);
+    flow_stir(spray, unit->message->flow);
+}
+
+static void overdue(Pump *pump, Unit *unit, double now_s) {
+    Spray *spray = pump->spray;
+    Channel *channel = unit->message->channel;
+    Flow *flow = unit->message->flow;
+    land(spray, unit);
+    flow_lost(flow, unit->bytes);
+    way_lost(pump, unit, now_s);
+    if (unit->tries >= SILENT_TRIES && channel->heard_s < unit->sent_s) channel_fall_silent(pump, channel, now_s);
+    defer(spray, unit, unit->sent_s + DEFERRAL * flow->queue_s);
+}
+
+static Unit *unit_for(const Message *message, const Receipt *receipt) {
+    EACH(node, &message->units) {
+        Unit *unit = OWNER(node, Unit, in_message);
+        if (unit->first == receipt->first && ticks(unit->sent_s) == receipt->label.stamp) return unit;
+    }
+    return NULL;
+}
+
+static int count_news(const Message *message, const Receipt *receipt) {
+    int news = 0;
+    for (int i = 0; i < MOST_BURST && receipt->first + i < message->next; i++)
+        news += receipt->got >> i & 1 && !has_bit(message->got, receipt->first + i);
+    return news;
+}
+
+/* Its receiver has lost the pieces that it had, as by a restart. */
+static void start_again(Pump *pump, Message *message) {
+    EACH(node, &message->units) unit_end(pump, OWNER(node, Unit, in_message));
+    memset(message->got, 0, bits_bytes(message->piece_count));
+    message_queue(message, NULL);
+    message->next = 0, message->missing = message->piece_count;
+    message_queue(message, &message->flow->fresh);
+    flow_stir(pump->spray, message->flow);
+}
+
+/* Its pieces take one way, and so keep their order: those that the last has passed are lost. */
+static void answer(Pump *pump, Unit *unit, bool is_whole, Delay delay, double now_s) {
+    Message *message = unit->message;
+    int lost = 0;
+    for (int i = 0; i < unit->count && !is_whole; i++) lost += !has_bit(message->got, unit->first + i);
+    way_report(pump, message->channel, unit->draw, unit->bytes, delay.queue_s + pump->spray->noise_s);
+    if (unit->timer >= 0) way_answered(pump, unit, delay.queue_s, delay.trip_s), land(pump->spray, unit);
+    if (lost) flow_lost(message->flow, unit->bytes * lost / unit->count), defer(pump->spray, unit, now_s);
+    else unit_end(pump, unit);
+}
+
+void unit_hear(Pump *pump, const Receipt *receipt, double arrived_s) {
+    Spray *spray = pump->spray;
+    Channel *channel = channel_named(pump, receipt->label.channel, false);
+    if (!channel) return;
+    double now_s = clock_s(pump);
+    channel_hear(pump, channel, now_s);
+    if (receipt->label.kind == ECHO) return ways_echoed(pump, channel, receipt, arrived_s);
+    Message *message = message_of(channel, receipt->label.message);
+    bool is_known = message && receipt->first < message->next;
+    int bytes = is_known ? pieces_bytes(message->length, message->piece_bytes, receipt->first, receipt->label.count) : 0;
+    Delay delay = delay_measure(spray, channel, receipt, bytes, arrived_s);
+    delay.trip_s = now_s - delay.sent_s;
+    delay_learn(spray, channel, is_known ? message->flow : &spray->prompt, delay);
+    if (!is_known) return;
+    Unit *unit = unit_for(message, receipt);
+    bool is_whole = receipt->verdict >= WHOLE_MESSAGE;
+    int news = count_news(message, receipt);
+    if (news || is_whole) channel->connection->heard_s = channel->connection->moved_s = now_s;
+    /* Only a verdict ends a message. Another thread may be about to give it, so the first time, the unit waits. */
+    if (!is_whole && news == message->missing) {
+        if (unit && unit->tries > 1) start_again(pump, message);
+        return;
+    }
+    message->missing -= news;
+    for (int i = 0; i < MOST_BURST && receipt->first + i < message->next; i++)
+        if (receipt->got >> i & 1) set_bit(message->got, receipt->first + i);
+    if (!unit || unit->timer < 0) flow_lost(message->flow, -bytes);
+    flow_answered(spray, message->flow, channel, bytes, delay);
+    if (unit) answer(pump, unit, is_whole, delay, now_s);
+    if (is_whole) message_settle(pump, message, receipt, arrived_s);
+}
+
+/* Does what the clock asks for. Returns when it next will. */
+double spray_look(Pump *pump, double now_s) {
+    Spray *spray = pump->spray;
+    if (!spray) return INFINITY;
+    while (spray->timer_count && spray->timers[0]->due_s <= now_s) overdue(pump, spray->timers[0], now_s);
+    if (spray->wake_s <= now_s) {
+        spray->wake_s = INFINITY;
+        flow_stir(spray, &spray->prompt);
+        EACH(node, &spray->flows) {
+            Flow *flow = OWNER(node, Flow, node);
+            if (flow->wake_s <= now_s) flow->wake_s = INFINITY, flow_stir(spray, flow);
+            spray->wake_s = fmin(spray->wake_s, flow->wake_s);
+        }
+    }
+    EACH(node, &spray->stirred) flow_admit(pump, OWNER(node, Flow, stirred));
+    double next_s = fmin(channels_look(pump, now_s), spray->wake_s);
+    if (!pump->most_threads && !spray->is_announced && spray_is_ready(pump)) {
+        spray->is_announced = true;
+        post(pump, (Event){.kind = OUTPUT});
+    }
+    return spray->timer_count ? fmin(next_s, spray->timers[0]->due_s) : next_s;
+}

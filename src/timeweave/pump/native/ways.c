@@ -1,0 +1,125 @@
+/* Which way a unit takes. No host knows which links a way crosses, only how it has lately fared.
+ *
+ * A way is used again once its unit is answered, so a slow way gets few units and a dead one none.
+ * Scouts try new ways beside the units, so that no payload has to, and a way gives place to a scout's
+ * that was quicker.
+ */
+#include "spray.h"
+
+Way way_of(const Channel *channel, Draw draw) {
+    Way way = {.port = draw.port};
+    memcpy(way.lane, channel->ends[draw.end].lane, LANE_BYTES);
+    return way;
+}
+
+void way_report(Pump *pump, const Channel *channel, Draw draw, int bytes, double queue_s) {
+    int path = channel->ends[draw.end].path;
+    Net *net = path < 0 ? NULL : net_of(pump, channel->net);
+    if (net && path < net->path_count) net_note_unit(net, path, draw.port, bytes, queue_s, clock_s(pump));
+}
+
+static Draw draw_new(Spray *spray, const Channel *channel) {
+    double sum = 0;
+    for (int i = 0; i < channel->end_count; i++) sum += channel->ends[i].weight;
+    Draw draw = {.port = (uint8_t)(spray_bits(spray) % (uint64_t)spray->given.ports)};
+    sum *= spray_chance(spray);
+    for (int i = 0; i < channel->end_count && sum >= 0; sum -= channel->ends[i++].weight)
+        if (channel->ends[i].weight) draw.end = (uint8_t)i;
+    return draw;
+}
+
+void ways_scout(Pump *pump, Channel *channel, int count) {
+    for (Burst *scout; count-- && (scout = spray_reply(pump->spray));) {
+        Draw draw = draw_new(pump->spray, channel);
+        Label label = {.channel = channel->id, .kind = SCOUT, .port = draw.port, .end = draw.end};
+        *scout = (Burst){.way = way_of(channel, draw), .count = 1, .datagram_bytes = sizeof(Head), .bytes = sizeof(Head),
+                         .head = {.label = label, .home = (uint16_t)pump->spray->given.home}};
+    }
+}
+
+static Idle *idle_at(const Channel *channel, uint32_t place) {
+    return &channel->idle[(channel->idle_first + place) & (channel->idle_room - 1)];
+}
+
+void way_keep(Channel *channel, Draw draw, double used_s) {
+    if (is_accepted(channel) || channel->idle_count == MOST_IDLE_WAYS) return;
+    if (channel->idle_count == channel->idle_room) {
+        uint32_t room = channel->idle_room;
+        channel->idle = resize(channel->idle, (channel->idle_room = room ? 2 * room : 4) * sizeof(Idle));
+        memmove(channel->idle + room, channel->idle, channel->idle_first * sizeof(Idle));
+    }
+    *idle_at(channel, channel->idle_count++) = (Idle){draw, ticks(used_s)};
+}
+
+static void trust(Channel *channel, Draw draw, double used_s) {
+    channel->good = draw, channel->has_good = true;
+    way_keep(channel, draw, used_s);
+}
+
+/* An answer goes back the way that the latest piece came. */
+void way_arrived(Channel *channel, const uint8_t *back, const Label *label) {
+    if (label->end >= channel->end_count) channel->ends = resize(channel->ends, (label->end + 1u) * sizeof(End));
+    while (channel->end_count <= label->end) channel->ends[channel->end_count++] = (End){.path = -1};
+    memcpy(channel->ends[label->end].lane, back, LANE_BYTES);
+    channel->ends[label->end].weight = 1;
+    channel->good = (Draw){label->end, label->port}, channel->has_good = true;
+}
+
+void way_choose(Pump *pump, Unit *unit, double now_s) {
+    Spray *spray = pump->spray;
+    Channel *channel = unit->message->channel;
+    const Flow *flow = unit->message->flow;
+    double fullness = region_of(spray, channel)->queue_s / delay_target_s(spray, channel, flow);
+    if (!is_accepted(channel) && spray_chance(spray) < SCOUTING * within(fullness, 0.1, 1)) ways_scout(pump, channel, 1);
+    unit->rested_s = 0;
+    if (channel->has_good && (unit->tries || is_accepted(channel))) {
+        unit->draw = channel->good;
+    } else if (channel->idle_count) {
+        Idle idle = *idle_at(channel, 0);
+        channel->idle_first = (channel->idle_first + 1) & (channel->idle_room - 1), channel->idle_count--;
+        unit->draw = idle.draw, unit->rested_s = fmin((ticks(now_s) - idle.used) * STAMP_S, flow->span_s);
+    } else {
+        unit->draw = channel->has_good && spray_chance(spray) < CLONING ? channel->good : draw_new(spray, channel);
+    }
+}
+
+/* If all of a slow link's senders left it at once, they would only carry its queue to another. So the
+ * chance to move is about the share of a way's time that its queue would otherwise take.
+ */
+void way_answered(Pump *pump, const Unit *unit, double queue_s, double trip_s) {
+    Spray *spray = pump->spray;
+    Channel *channel = unit->message->channel;
+    double gain_s = channel->rival_s >= unit->sent_s - 2 * STAMP_S ? fmax(queue_s - channel->rival_queue_s, 0) : 0;
+    double share = gain_s / (fmax(queue_s, 0) + delay_target_s(spray, channel, unit->message->flow));
+    double chance = MOVING * gain_s / (unit->rested_s + trip_s) + JUMPING * share * share * share * share;
+    bool moves = gain_s && spray_chance(spray) < chance;
+    trust(channel, moves ? channel->rival : unit->draw, unit->sent_s);
+    if (moves) channel->rival_s = 0;
+}
+
+void way_lost(Pump *pump, const Unit *unit, double now_s) {
+    Channel *channel = unit->message->channel;
+    uint32_t kept = 0;
+    way_report(pump, channel, unit->draw, unit->bytes, -1);
+    for (uint32_t i = 0; i < channel->idle_count; i++)
+        if (!is_same(idle_at(channel, i)->draw, unit->draw)) *idle_at(channel, kept++) = *idle_at(channel, i);
+    channel->idle_count = kept;
+    if (is_same(channel->good, unit->draw)) channel->has_good = false;
+    if (!channel->has_good && kept) channel->good = idle_at(channel, kept - 1)->draw, channel->has_good = true;
+    if (channel->rival_s >= unit->sent_s - 2 * STAMP_S) trust(channel, channel->rival, now_s), channel->rival_s = 0;
+    else if (!channel->silent_s) ways_scout(pump, channel, LOSS_SCOUTS);
+}
+
+void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arrived_s) {
+    Spray *spray = pump->spray;
+    Draw draw = {echo->label.end, echo->label.port};
+    if (draw.end >= channel->end_count) return;
+    Delay delay = delay_measure(spray, channel, echo, 0, arrived_s);
+    way_report(pump, channel, draw, 0, delay.queue_s + spray->noise_s);
+    if (!channel->has_good) {
+        delay_learn(spray, channel, &spray->prompt, delay);
+        trust(channel, draw, delay.sent_s);
+    } else if (delay.sent_s > channel->rival_s && delay.trip_s < delay_patience_s(spray, channel, &spray->prompt)) {
+        channel->rival = draw, channel->rival_s = delay.sent_s, channel->rival_queue_s = fmax(delay.queue_s, 0);
+    }
+}
