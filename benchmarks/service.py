@@ -8,7 +8,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -166,11 +166,15 @@ class Root:
         hosts: list[str],
         *keys: PlanKey,
         after: Root | None = None,
+        counts: Sequence[int] = (),
     ) -> None:
-        """With `after`, it is the next generation of that one's group."""
+        """With `after`, it is the next generation of that one's group.
+
+        `counts` are its ranks on each host, if it has not all of them.
+        """
         topology, members, first = service.topology, [], 0
-        for name in hosts:
-            ranks = topology.hosts[topology.index[name]].ranks
+        counts = counts or [topology.hosts[topology.index[name]].ranks for name in hosts]
+        for name, ranks in zip(hosts, counts, strict=True):
             members.append(Member(name, 1, tuple(range(first, first + ranks))))
             first += ranks
         self._service, self.keys = service, list(keys)

@@ -48,7 +48,7 @@ class Follower(threading.Thread):
         super().__init__(daemon=True)
         service = Service(service.state, service.topology)  # a root keeps its own connection
         self.root, self._service = (
-            Root(service, "job", hosts, *keys, after=how.get("after")),
+            Root(service, "job", hosts, *keys, after=how.get("after"), counts=how.get("counts", ())),
             service,
         )
         self._fetched = hosts if how["all_slices"] else hosts[-1:]

@@ -106,9 +106,11 @@ def _groups(entry: GroupsEntry, job: Workload, host_of: np.ndarray) -> Iterator[
         len(starts) % (count * stride) == 0,
         f"{len(starts)} {unit} do not divide into groups of {count} with a stride of {stride}",
     )
+    rows = np.arange(len(starts)).reshape(-1, count, stride).swapaxes(1, 2).reshape(-1, count)
+    if len(starts) == len(pool):
+        return iter(pool[rows])
     units = np.split(pool, starts[1:])
-    for row in np.arange(len(units)).reshape(-1, count, stride).swapaxes(1, 2).reshape(-1, count):
-        yield np.concatenate([units[index] for index in row])
+    return (np.concatenate([units[index] for index in row]) for row in rows)
 
 
 def _pool(entry: GroupsEntry, job: Workload, host_of: np.ndarray) -> np.ndarray:

@@ -66,12 +66,14 @@ class Workload:
     @cached_property
     def in_job(self) -> np.ndarray:
         """For each of the topology's hosts, whether it has ranks in the job."""
-        return np.isin(np.arange(len(self.topology.hosts)), self.hosts)
+        return self.position >= 0
 
     @cached_property
     def may_relay(self) -> np.ndarray:
         """For each of the topology's hosts, whether it may pass on what it receives."""
-        return ~np.isin(np.arange(len(self.topology.hosts)), self.no_relay)
+        allowed = np.ones(len(self.topology.hosts), bool)
+        allowed[list(self.no_relay)] = False
+        return allowed
 
     @property
     def message_cost_ps(self) -> int:

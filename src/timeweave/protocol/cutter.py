@@ -279,26 +279,38 @@ class SliceCutter:
                 rows[name][first : first + CACHED_ROWS] = column[first : first + CACHED_ROWS]
         return rows
 
-    @cached_property
-    def _paths(self) -> np.ndarray:
+    def _paths(self, chosen: np.ndarray) -> np.ndarray:
         """Each edge's links and then -1. One that it does not pay for is -2 less its number."""
-        edges = self._edges
-        paths = np.full((len(edges.hops), edges.hops.max(initial=1)), -1, np.int32)
-        links = (
-            np.where(edges.paid, edges.links, -2 - edges.links) if edges.is_tied else edges.links
-        )
-        paths[np.arange(paths.shape[1]) < edges.hops[:, None]] = links
+        edges, hops = self._edges, self._edges.hops[chosen]
+        paths = np.full((len(hops), hops.max(initial=1)), -1, np.int32)
+        links = edges.links[at := ranges(edges.link_start[chosen], hops)]
+        links = np.where(edges.paid[at], links, -2 - links) if edges.is_tied else links
+        paths[np.arange(paths.shape[1]) < hops[:, None]] = links
         return paths
 
+    @cached_property
+    def _distinct_paths(self) -> tuple[np.ndarray, np.ndarray]:
+        """They, and each edge's among them. Edges of one send each need comparing only by route."""
+        edges = self._edges
+        samples = sample_of = np.arange(len(edges.legs))
+        if len(edges.sends) == len(edges.legs) and not edges.is_tied:
+            sample_of = self._schedule.send_route[edges.sends]
+            samples = np.zeros(sample_of.max(initial=-1) + 1, np.int64)
+            samples[sample_of] = np.arange(len(sample_of))
+        paths = self._paths(samples)
+        whole = paths.view(f"V{4 * paths.shape[1]}").ravel()
+        _, distinct, number = np.unique(whole, return_index=True, return_inverse=True)
+        return paths[distinct], number[sample_of]
+
     def _table(self, chosen: np.ndarray, peers: np.ndarray) -> PackedEdges:
-        edges, rows, paths = self._edges, self._rows.take(chosen), self._paths.take(chosen, axis=0)
+        edges, rows = self._edges, self._rows.take(chosen)
         rows["peer"] = self._position[peers[chosen]]
         if len(chosen) < WIDE_HOSTS or np.bincount(rows["peer"]).max() > 1:
-            whole = paths.view(f"V{4 * paths.shape[1]}").ravel()
-            _, distinct, rows["path"] = np.unique(whole, return_index=True, return_inverse=True)
-            paths = paths[distinct]
+            paths, number = self._distinct_paths
+            own = np.unique(number := number[chosen])
+            paths, rows["path"] = paths[own], own.searchsorted(number)
         else:  # each has its own peer, and so its own path
-            rows["path"] = np.arange(len(chosen))
+            paths, rows["path"] = self._paths(chosen), np.arange(len(chosen))
         links, hops = paths[on_path := paths != -1], on_path.sum(axis=1, dtype=np.int32)
         if not edges.is_tied:
             return PackedEdges(rows.tobytes(), hops.tobytes(), links.tobytes())

@@ -8,10 +8,9 @@ import numpy as np
 
 from timeweave.errors import InvalidSchedule
 from timeweave.kernel import kernel
-from timeweave.model.forwarding import next_links
+from timeweave.model.forwarding import forwarding_of
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import Topology
-from timeweave.verify.columns import insist
 
 MAX_FORWARDING_ENTRIES = 1 << 27
 MAX_ROUTE_LATENCY_PS = 1 << 61
@@ -40,7 +39,7 @@ def check_routes(schedule: Schedule) -> RouteEnds:
     ends = RouteEnds(
         np.empty(count, np.int32), np.empty(count, np.int32), np.empty(count, np.int64)
     )
-    last = np.zeros(count, np.min_scalar_type(len(topology.names)))
+    last = np.zeros(count, np.int32)
     usable = schedule.workload.rate > 0
     problem, route = _walk(
         offsets,
@@ -65,19 +64,14 @@ def _check_offered(
     topology: Topology, offsets: np.ndarray, links: np.ndarray, last: np.ndarray
 ) -> tuple[int, int]:
     """`last` is each route's last switch, or 0 if it has no link between two switches."""
-    order, counts = np.argsort(last, kind="stable"), np.bincount(last)
-    stops, entries, strays = counts.cumsum().tolist(), 0, []
-    for switch in filter(None, np.flatnonzero(counts).tolist()):
-        table, routes = next_links(topology, switch), order[stops[switch - 1] : stops[switch]]
-        insist(
-            (entries := entries + table.size) <= MAX_FORWARDING_ENTRIES,
-            f"the routes need more than the limit of {MAX_FORWARDING_ENTRIES:,} table entries",
-        )
-        if (
-            stray := _follow(offsets, links, topology.tail, len(topology.hosts), routes, table)
-        ) >= 0:
-            strays.append(stray)
-    return (NOT_OFFERED, min(strays)) if strays else (0, 0)
+    forwarding, tables, entries = forwarding_of(topology), {}, 0
+    for switch in filter(None, np.flatnonzero(np.bincount(last)).tolist()):
+        tables[switch] = forwarding.choices(switch)
+        if (entries := entries + tables[switch].size) > MAX_FORWARDING_ENTRIES:
+            limit = f"the limit of {MAX_FORWARDING_ENTRIES:,} table entries"
+            raise InvalidSchedule(f"the routes need more than {limit}")
+    stray = forwarding.graph.first_stray(offsets, links, last, tables)
+    return (NOT_OFFERED, stray) if stray >= 0 else (0, 0)
 
 
 @kernel
@@ -117,27 +111,3 @@ def _walk(
         if stop - first > 2:
             last[route] = tail[links[stop - 1]]
     return 0, 0
-
-
-@kernel
-def _follow(
-    offsets: np.ndarray,
-    links: np.ndarray,
-    tail: np.ndarray,
-    hosts: int,
-    routes: np.ndarray,
-    next_link: np.ndarray,
-) -> int:
-    """The first of these routes that no class of `next_link[class, switch]` takes, or -1."""
-    for route in routes:
-        first, last = offsets[route] + 1, offsets[route + 1] - 1
-        switch, hop = tail[links[first]] - hosts, first
-        for row in range(len(next_link)):
-            hop = first + 1 if next_link[row, switch] == links[first] else first
-            while first < hop < last and next_link[row, tail[links[hop]] - hosts] == links[hop]:
-                hop += 1
-            if hop == last:
-                break
-        if hop < last:
-            return route
-    return -1

@@ -70,18 +70,17 @@ def loads_of(needs: Iterable[Need], links: int) -> dict[Kind, np.ndarray]:
 
 
 def overdrawn(needs: Collection[Need], rate: np.ndarray) -> list[Plan]:
-    """The plans on links of which one kind's shares come to more than the job's `rate`.
+    """The plans on links that one kind's calls, each at its own pace, fill past the job's `rate`.
 
-    Each flow's shares fit, but repairs and their ends leave a job with parts of several flows.
+    Each flow fits, but repairs and their ends leave a job with parts of several flows. A share that
+    a call has no use for harms nobody, and is no reason to replan a group that no fault has touched.
     """
     totals: dict[Kind, np.ndarray] = {}
     plans = [it.plan for it in needs if it.plan and it.valid and it.plan.facts.most_load_s]
     for plan in plans:
-        facts, kind = plan.facts, kind_of(plan.demand)
-        links, sent, busy = np.intersect1d(facts.link_bytes.at, facts.load.at, True, True)
+        (links, sent), kind = plan.facts.link_bytes, kind_of(plan.demand)
         if kind not in totals:
             totals[kind] = np.zeros(len(rate))
-        busy_s = facts.load.values[busy] * facts.most_load_s
-        totals[kind][links] += facts.link_bytes.values[sent] / busy_s
+        totals[kind][links] += sent / plan.facts.most_load_s
     over = {kind: total > SHARE_GAIN * rate for kind, total in totals.items()}
     return [it for it in plans if over[kind_of(it.demand)][it.facts.used].any()]

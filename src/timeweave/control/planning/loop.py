@@ -42,7 +42,6 @@ DISPATCH_PART, LEAST_REST_S = 0.05, 0.001  # of the time, for looking through a 
 LARGE_TOPOLOGY_BYTES = 256 << 10
 URGENT_BUDGET_S = 4.0  # for a flow that somebody waits for; less than the patience for a fallback
 VETTED_AT_ONCE = 16  # schedules in one task, so that the first are stored while others are verified
-VETTING_LANES = 4  # each such worker keeps its own copy of the route table
 
 
 async def _all(jobs: Iterable[Awaitable[None]]) -> None:
@@ -201,7 +200,7 @@ class Planning:
         )
         budget_s = min(budget_s, URGENT_BUDGET_S) if solve.priority in URGENT else budget_s
         limit_s, left = max(self._solve_limit_s, MIN_FALLBACK_LIMIT_S), set(batch.needs)
-        lanes = asyncio.Semaphore(min(self._pool.lanes, VETTING_LANES))
+        lanes = asyncio.Semaphore(self._pool.lanes)
 
         async def vet(some: list[tuple[Need, bytes]], rough: bool) -> None:
             needs, files = [need for need, _ in some], [file for _, file in some]
@@ -230,7 +229,7 @@ class Planning:
                     self._catalog.plans[held.key] = replace(held, rough=False)
             new = [(need, file) for need, file in drafted if file]
             rough = solve.effort is Effort.HASTY and (drafts.rough or batch.is_late)
-            parts = -(-len(new) // VETTED_AT_ONCE)
+            parts = max(-(-len(new) // VETTED_AT_ONCE), min(len(new) // 2, self._pool.lanes))
             await _all(vet(new[part::parts], rough) for part in range(parts))
         except TimeweaveError as error:
             log.warning("solve failed", extra=fields | {"error": str(error)})

@@ -12,13 +12,13 @@ from cachetools import LRUCache
 
 from timeweave.control.state.cluster import ClusterState, Hope
 from timeweave.control.state.records import Demand, Place
-from timeweave.model.graph import meet, spread
+from timeweave.model.graph import MOST_CLASSES, meet, spread
 from timeweave.model.routes import shared_table
 from timeweave.model.topology import Topology
 
 MAX_CACHED = 16_384
 MOST_LISTED_LEAVES = 64  # with more, listing each pair's routes would hold the leader up
-MOST_CLASSES = 64  # a switch with more shortest paths to it has only so many offered
+NO_SWITCHES = np.zeros(0, np.int64)
 
 Arc = tuple[int, int, list[int]]  # its ends, and the links that it stands for
 
@@ -183,16 +183,11 @@ def _unoffered(topology: Topology, leaves: np.ndarray, trunks: np.ndarray) -> np
     graph, found = shared_table(topology).graph, np.zeros((len(leaves), len(leaves)), bool)
     parted = _parted.setdefault((topology.wiring, np.packbits(trunks).tobytes()), {})
     for column, last in enumerate(leaves.tolist()):
-        if graph.class_count(last) < MOST_CLASSES:
-            continue
         if last not in parted:
-            switches, links = graph.forwarding(last)
-            arrives = np.ones((len(links), len(topology.names)), bool)  # by class and switch
-            works, heads, count = trunks[links], topology.head[links], -1
-            while count != (count := int(arrives[:, switches].sum())):
-                arrives[:, switches] = works & np.take_along_axis(arrives, heads, 1)
-            parted[last] = np.flatnonzero(~arrives.any(0))
-        found[:, column] = np.isin(leaves, parted[last])
+            is_cut_down = graph.class_count(last) == MOST_CLASSES
+            parted[last] = np.flatnonzero(graph.parted(last, trunks)) if is_cut_down else NO_SWITCHES
+        if len(parted[last]):
+            found[:, column] = np.isin(leaves, parted[last])
     return found
 
 

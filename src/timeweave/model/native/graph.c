@@ -6,7 +6,7 @@
 
 #define API __attribute__((visibility("default")))
 
-enum { MAX_CLASSES = 64, MAX_DIGITS = 6, UNREACHED = UINT16_MAX };
+enum { MAX_CLASSES = 64, MAX_DIGITS = 6, UNREACHED = UINT16_MAX, NO_CHOICE = UINT16_MAX };
 
 typedef struct {
     const int32_t *starts, *links; /* each node's, ascending */
@@ -112,25 +112,56 @@ API int graph_hops(const Graph *g, int first, int last) {
     return hops == UNREACHED ? -1 : hops;
 }
 
-/* For each switch: its hops, its lowest link that leads nearer, and its link in every class.
- * `nearer` has room for one switch's links. */
-API void graph_forwarding(const Graph *g, int last, int32_t *rows, int32_t *nearer) {
+/* For each switch, `ranks` gets its hops and its lowest link that leads nearer, and `choices` the
+ * place among its trunks of its link in every class. This walk has memory of its own, so threads may
+ * make it at once. Returns the number of classes, or 0 if there is no memory. */
+API int graph_forwarding(const Graph *shared, int last, int32_t *ranks, uint16_t *choices) {
+    Graph own = *shared, *g = &own;
+    size_t words = 2 * (size_t)g->nodes + (size_t)g->trunks_out.starts[g->nodes];
+    if (!(g->scratch = calloc(words * sizeof(int32_t) + (size_t)g->slot_bytes, 1))) return 0;
+    g->slots = 1, g->reaches = (char *)(g->scratch + words);
     const Reach *reach = reach_of(g, last);
-    for (int node = (int)g->hosts; node < g->nodes; node++, rows += 2 + reach->classes) {
-        if ((rows[0] = graph_hops(g, node, last)) <= 0) continue;
-        int ways = 0;
-        EACH(link, g->trunks_out, node)
-            if (reach->hops[g->head[*link] - g->hosts] == rows[0] - 1) nearer[ways++] = *link;
-        rows[1] = nearer[0];
-        int turn = ways == 1 ? reach->classes : reach->digit_count ? 1 : ways;
-        for (int k = 0; k < reach->classes;) {
-            int pick = pick_of(reach, last, node, rows[0], ways, k);
-            for (int taken = 0; taken < turn && k < reach->classes; taken++, k++) {
-                rows[2 + k] = nearer[pick];
+    int32_t *nearer = g->scratch, classes = reach->classes;
+    for (int node = (int)g->hosts; node < g->nodes; node++, ranks += 2, choices += classes) {
+        int hops = reach->hops[node - g->hosts], ways = 0, place = 0;
+        EACH(link, g->trunks_out, node) {
+            nearer[ways] = place++;
+            ways += reach->hops[g->head[*link] - g->hosts] == hops - 1;
+        }
+        ranks[0] = ways ? hops : 0;
+        ranks[1] = ways ? g->trunks_out.links[g->trunks_out.starts[node] + nearer[0]] : -1;
+        if (ways < 2) {
+            uint16_t only = ways ? (uint16_t)nearer[0] : NO_CHOICE;
+            for (int k = 0; k < classes; k++) choices[k] = only;
+        }
+        for (int k = 0, turn = reach->digit_count ? 1 : ways; ways > 1 && k < classes;) {
+            int pick = pick_of(reach, last, node, hops, ways, k);
+            for (int taken = 0; taken < turn && k < classes; taken++, k++) {
+                choices[k] = (uint16_t)nearer[pick];
                 if (++pick == ways) pick = 0;
             }
         }
     }
+    free(g->scratch);
+    return classes;
+}
+
+/* The first of these routes that no class of its last switch takes, or -1. `tables` has each such
+ * switch's choices, and `place` each trunk's. A route that has no trunk has a `last` of 0. */
+API int64_t graph_first_stray(const Graph *g, int64_t routes, const int64_t *offsets,
+                              const int64_t *links, const int32_t *last, const uint16_t *place,
+                              const uint16_t *const *tables, const int64_t *classes) {
+    for (int64_t route = 0; route < routes; route++) {
+        if (!last[route]) continue;
+        int64_t count = classes[last[route]], first = offsets[route] + 1;
+        int64_t stop = offsets[route + 1] - 1, hop = first;
+        const uint16_t *table = tables[last[route]];
+        for (int64_t k = 0; k < count && hop < stop; k++)
+            for (hop = first; hop < stop; hop++)
+                if (table[(g->tail[links[hop]] - g->hosts) * count + k] != place[links[hop]]) break;
+        if (hop < stop) return route;
+    }
+    return -1;
 }
 
 /* The distinct paths, `width` apart, each after the first class that takes it. */
@@ -151,6 +182,34 @@ API int graph_paths(const Graph *g, int first, int last, int32_t *rows, int widt
         count += is_new;
     }
     return count;
+}
+
+/* `known` and `arrives` have a bit for each class of each switch. */
+static bool gets_there(const Graph *g, const Reach *reach, int node, int k, const bool *works,
+                       uint64_t *known, uint64_t *arrives) {
+    int last = reach->last_plus_one - 1 + (int)g->hosts;
+    uint64_t bit = (uint64_t)1 << k;
+    int32_t *path = g->scratch, length = 0;
+    while (node != last && !(known[node - g->hosts] & bit)) {
+        known[(path[length++] = node) - g->hosts] |= bit;
+        int link = next_link(g, reach, last, node, k);
+        if (!works[link]) return false;
+        node = g->head[link];
+    }
+    if (node != last && !(arrives[node - g->hosts] & bit)) return false;
+    while (length--) arrives[path[length] - g->hosts] |= bit;
+    return true;
+}
+
+/* Mark the switches that are cabled to `last`, but have a link that does not work in every class.
+ * `bits` is zeros, two for each switch. */
+API void graph_parted(const Graph *g, int last, const bool *works, uint64_t *bits, bool *parted) {
+    const Reach *reach = reach_of(g, last);
+    for (int node = (int)g->hosts; node < g->nodes; node++) {
+        parted[node] = reach->hops[node - g->hosts] != UNREACHED;
+        for (int k = 0; parted[node] && k < reach->classes; k++)
+            parted[node] = !gets_there(g, reach, node, k, works, bits, bits + g->nodes - g->hosts);
+    }
 }
 
 API int graph_class_of(const Graph *g, int first, int last, const int32_t *path, int hops) {

@@ -3,14 +3,14 @@
 from __future__ import annotations
 
 import ctypes
-from ctypes import POINTER, c_double, c_int32, c_int64, c_uint8, c_uint16, c_uint64, c_void_p
+from ctypes import POINTER, c_double, c_int32, c_int64, c_uint8, c_uint64, c_void_p
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
 NO_LINK = LOOSE = STRANDED = -1
-ROWS, NO_CHOICE = 4, 0xFFFF
+ROWS = 4
 PLANT, IMPROVE = range(2)
 
 
@@ -73,10 +73,10 @@ class Fabric(Structure):
         *_named(Lists, "ups downs cables_out cables_in leaf_ups leaf_downs"),
         *_named(_Int32s, "tail head leaf leaf_switch classes"),
         ("trunks", Lists),
-        ("most_classes", c_int64),
-        ("choices", POINTER(c_uint16)),
+        ("choices", c_void_p),
         ("hops", _Bytes),
     )
+    tables: list[np.ndarray]
 
 
 class Forest(Structure):
@@ -132,11 +132,7 @@ def _array(dtype: object) -> Any:
 library = ctypes.CDLL(str(Path(__file__).with_name("native.so")))
 _lane, _some = POINTER(Lane), (_array(np.int64), c_int64)
 for _name, _result, _arguments in (
-    (
-        "take_table",
-        c_int64,
-        [POINTER(Fabric), c_int64, _array(np.int32), _array(np.uint16), c_int64],
-    ),
+    ("count_hops", c_int64, [POINTER(Fabric), *_some, _array(bool), c_int64]),
     ("reprice", None, [_lane, _array(float), c_int64]),
     ("turn", None, [_lane, c_int64, c_int64, c_void_p, c_void_p, c_int64, c_void_p, c_int64]),
     ("load", None, [_lane, *_some, _array(float)]),

@@ -33,8 +33,7 @@ typedef struct {
     const int32_t *leaf;        /* by port */
     const int32_t *leaf_switch, *classes; /* by leaf */
     Lists trunks;                         /* a switch's links to other switches */
-    int64_t most_classes;
-    uint16_t *choices; /* [last leaf, switch, class]: one of the switch's trunks, or NO_CHOICE */
+    const uint16_t *const *choices; /* [last leaf][switch, class]: one of the switch's trunks, or NO_CHOICE */
     uint8_t *hops;                        /* [last leaf, first leaf], or NO_PATH */
 } Fabric;
 
@@ -167,7 +166,7 @@ static inline const int32_t *links_of(Lists lists, int at) {
 
 /* The link on which a switch forwards a class towards a leaf, or NO_LINK. */
 static inline int next_link(const Fabric *fabric, int64_t last_leaf, int class, int at) {
-    int choice = fabric->choices[(last_leaf * fabric->switches + at) * fabric->most_classes + class];
+    int choice = fabric->choices[last_leaf][at * fabric->classes[last_leaf] + class];
     return choice == NO_CHOICE ? NO_LINK : links_of(fabric->trunks, at)[choice];
 }
 

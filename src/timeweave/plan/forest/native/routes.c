@@ -185,12 +185,14 @@ bool first_route(const Tree *tree, Hop hop, int32_t *into) {
     return bidding.least < INFINITY;
 }
 
-static void count_hops(const Fabric *fabric, int64_t last, bool has_detours, int *longest) {
+static void count_hops(const Fabric *fabric, int64_t last, const bool *works, bool has_detours,
+                       int *longest) {
     for (int64_t first = 0; first < fabric->leaves; first++) {
         int least = NO_PATH;
         for (int class = 0; class < fabric->classes[last]; class++) {
             int at = fabric->leaf_switch[first], length = 0;
-            for (int next; (next = next_link(fabric, last, class, at)) != NO_LINK; length++)
+            for (int next; (next = next_link(fabric, last, class, at)) != NO_LINK && works[next];
+                 length++)
                 at = fabric->head[next] - (int)fabric->hosts;
             if (at != fabric->leaf_switch[last])
                 continue;
@@ -203,18 +205,12 @@ static void count_hops(const Fabric *fabric, int64_t last, bool has_detours, int
     }
 }
 
-/* Take in a leaf's forwarding table, [class, switch], and return the links of the longest path to
- * it. `place` has each trunk's place among its switch's. Only a small fabric has classes that take
- * a longer way than the first. */
-API int64_t forest_take_table(const Fabric *fabric, int64_t last, const int32_t *table,
-                              const uint16_t *place, int64_t has_detours) {
-    uint16_t *choices = fabric->choices + last * fabric->switches * fabric->most_classes;
-    for (int64_t at = 0; at < fabric->switches; at++, choices += fabric->most_classes)
-        for (int class = 0; class < fabric->classes[last]; class++) {
-            int link = table[class * fabric->switches + at];
-            choices[class] = link == NO_LINK ? NO_CHOICE : place[link];
-        }
+/* Fill in the hops to these leaves over the links that work, and return those of the longest path.
+ * Only a small fabric has classes that take a longer way than the first. */
+API int64_t forest_count_hops(const Fabric *fabric, const int64_t *leaves, int64_t count,
+                              const bool *works, int64_t has_detours) {
     int longest = 0;
-    count_hops(fabric, last, has_detours, &longest);
+    while (count--)
+        count_hops(fabric, leaves[count], works, has_detours, &longest);
     return longest;
 }
