@@ -29,6 +29,7 @@ from timeweave.errors import TimeweaveError
 from timeweave.model.experts import Experts
 from timeweave.model.topology import Topology
 from timeweave.model.topology_file import load_topology
+from timeweave.model.twins import twins_of
 from timeweave.model.workload import Workload
 from timeweave.model.workload_file import load_calls
 from timeweave.plan.forest.cuts import divisions, tightest_cut
@@ -48,11 +49,14 @@ class Follower(threading.Thread):
         super().__init__(daemon=True)
         service = Service(service.state, service.topology)  # a root keeps its own connection
         self.root, self._service = (
-            Root(service, "job", hosts, *keys, after=how.get("after"), counts=how.get("counts", ())),
+            Root(
+                service, "job", hosts, *keys, after=how.get("after"), counts=how.get("counts", ())
+            ),
             service,
         )
         self._fetched = hosts if how["all_slices"] else hosts[-1:]
         self._delay_s, self.ended = how.get("delay_s", 0), False
+        self.copies = how.get("copies", 1)  # the groups that it stands for
         self.held: dict[PlanKey, tuple[float, Slice]] = {}
         self.first_s: dict[PlanKey, float] = {}
 
@@ -109,16 +113,18 @@ class Scene:
         began_s, self.factors[links] = time.monotonic(), factor
         factors = dict.fromkeys(np.flatnonzero(links).tolist(), factor)
         self.service.call("POST", "/v1/links", LinkReport(self.topology.wiring, factors))
+        mended = ""
         if not factor:
             self._wait(
                 lambda it: not any(links[p.links["link"]].any() for _, p in it.held.values())
             )
+            mended = f", and were mended in {time.monotonic() - began_s:.2f} s"
         self._settle()
         new = {(it, k) for it in before for k in it.held if it.held[k] is not before[it][k]}
         last_s = max((it.held[key][0] - began_s for it, key in new), default=0)
         click.echo(
-            f"{title}: {len(crossing)} schedules crossed it; {len(new & crossing)} of those and "
-            f"{len(new - crossing)} others had new slices in {last_s:.1f} s"
+            f"{title}: {len(crossing)} schedules crossed it{mended}; {len(new & crossing)} of "
+            f"those and {len(new - crossing)} others had their last new slices in {last_s:.1f} s"
         )
 
     def busy_s(self) -> np.ndarray:
@@ -126,7 +132,7 @@ class Scene:
         load = np.zeros(len(self.factors))
         for it in self.followers:
             links = it.held[it.root.keys[0]][1].links
-            load[links["link"]] += links["bytes"]
+            load[links["link"]] += links["bytes"] * it.copies
         return load / np.where(load > 0, self.topology.rate * self.factors, 1)
 
     def links_of(self, node: int) -> np.ndarray:
@@ -205,8 +211,12 @@ def command(function: Callable[..., None]) -> click.Command:
 @click.option("--submit", is_flag=True, help="Submit the job before its groups start.")
 @click.option("--over-s", default=1.0, help="The groups ask at random times within this.")
 @click.option("--dispatch", is_flag=True, help="Its all-to-alls are dispatches of tokens.")
-def groups(folder, controllers, all_slices, logs, submit, over_s, dispatch) -> None:
-    """Each group asks for its call's schedule, and for the one that short calls take."""
+@click.option("--short/--no-short", default=True, help="Groups also make short calls.")
+def groups(folder, controllers, all_slices, logs, submit, over_s, dispatch, short) -> None:
+    """Each group asks for its call's schedule, and for the one that short calls take.
+
+    The twins of a submitted job are given the same versions, so one thread stands for them.
+    """
     mix, draw = load_calls(folder), random.Random(1)
 
     def as_run(workload: Workload) -> Workload:
@@ -214,17 +224,16 @@ def groups(folder, controllers, all_slices, logs, submit, over_s, dispatch) -> N
         has_experts = dispatch and workload.collective == "all-to-all"
         return dataclasses.replace(workload, experts=experts) if has_experts else workload
 
-    def follower(workload: Workload) -> Follower:
+    def follower(workload: Workload, copies: int) -> Follower:
         hosts, ranks = [mix.topology.names[h] for h in workload.hosts], sum(workload.ranks)
         key = PlanKey(workload.collective, workload.size, workload.varying, workload.experts)
-        short = plan_size(SHORT_BYTES * len(hosts) // ranks, ranks)
-        keys, delay_s = (
-            [key, PlanKey("all-to-all", short, True, direct=True)],
-            draw.random() * over_s,
-        )
-        return Follower(scene.service, hosts, keys, all_slices=all_slices, delay_s=delay_s)
+        size = plan_size(SHORT_BYTES * len(hosts) // ranks, ranks)
+        keys = [key] + [PlanKey("all-to-all", size, True, direct=True)] * short
+        how = {"delay_s": draw.random() * over_s, "counts": workload.ranks, "copies": copies}
+        return Follower(scene.service, hosts, keys, all_slices=all_slices, **how)
 
     calls = list(map(as_run, mix.workloads))
+    distinct, copies, _ = twins_of(calls) if submit else (calls, [1] * len(calls), None)
     with scene_on(mix.topology, controllers, logs) as scene:
         if submit:
             began_s = time.monotonic()
@@ -232,7 +241,7 @@ def groups(folder, controllers, all_slices, logs, submit, over_s, dispatch) -> N
                 "PUT", "/v1/jobs/job", request_for(mix), into=JobInfo, timeout_s=300
             )
             click.echo(f"submit: {time.monotonic() - began_s:.1f} s, fallback {job.fallback}")
-        scene.start(f"{len(calls)} groups", list(map(follower, calls)))
+        scene.start(f"{len(calls)} groups", list(map(follower, distinct, copies)))
         scene.judge(calls)
         switch = scene.upper_end(scene.fullest_trunk())
         for title, factor in ("dies", 0.0), ("returns", 1.0):

@@ -13,7 +13,7 @@ import pytest
 ROOT = Path(__file__).parents[1]
 SOURCE = ROOT / "src/timeweave"
 SOLVERS = {"numba", "scipy", "highspy", "torch"}
-BASE = ["cached", "errors", "logs", "machine", "kernel", "signals"]
+BASE = ["cached", "errors", "logs", "machine", "kernel", "parallel", "signals"]
 # The order is the one in the manual's table of packages.
 LAYERS = [
     *BASE,

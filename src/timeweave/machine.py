@@ -6,6 +6,7 @@ import ctypes
 import os
 import re
 import resource
+import signal
 import socket
 from collections.abc import Callable
 from pathlib import Path
@@ -13,10 +14,11 @@ from typing import NamedTuple
 
 QUICKLY_FREED_BYTES = 16 << 20  # the kernel takes about a millisecond over so much
 _MEMORY_FILES = {"": ("max", "current"), "memory": ("limit_in_bytes", "usage_in_bytes")}
-_MFD_CLOEXEC = 1
+_MFD_CLOEXEC = _PR_SET_PDEATHSIG = 1
 _SYS_PIDFD_OPEN = 434  # the same on every architecture; glibc wraps it only from 2.36
 
 _libc = ctypes.CDLL(None, use_errno=True)
+_prctl = _libc.prctl  # looked up now: just after a fork, the loader's lock may be held
 
 
 def cores() -> int:
@@ -78,6 +80,13 @@ def free_aside(length: int, free: Callable[..., object], *arguments: object) -> 
             _thread.start_new_thread(free, arguments)
             return
     free(*arguments)
+
+
+def die_with_parent(parent_pid: int) -> None:
+    """Call it in the child. A parent that has died already sends no signal, so look."""
+    _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent_pid:
+        os._exit(1)
 
 
 def host_name() -> str:

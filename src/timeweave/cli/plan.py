@@ -65,7 +65,7 @@ def _plan_groups(mix: Mix, options: Options, output: Path, began: float, as_json
     from timeweave.plan.mix.planner import plan_mix
 
     schedules, verdict = plan_mix(mix, options)
-    write_atomically(output, data := encode_mix(schedules))
+    write_atomically(output, data := encode_mix(schedules, may_fork=True))
     version, plan_s, limited = (
         version_of(data),
         time.monotonic() - began,
@@ -137,7 +137,7 @@ def plan(
 
         given = load_calls(workload_dir)
         deadline = None if time_limit is None else began + time_limit
-        options = Options(chunks, epochs, deadline, progress, _note, exact=exact)
+        options = Options(chunks, epochs, deadline, progress, _note, exact=exact, may_fork=True)
         if isinstance(given, Mix):
             calls = (
                 replace(

@@ -16,7 +16,7 @@ MOST_KEPT_ENTRIES = 1 << 28  # of two bytes each; tables beyond them are made ag
 
 
 class Forwarding:
-    """The tables of one wiring. Threads may share it, and make different tables at the same time."""
+    """The tables of one wiring. Threads may share it, and make different tables at once."""
 
     def __init__(self, topology: Topology) -> None:
         self._topology = topology

@@ -79,7 +79,10 @@ class Graph:
         for some, ends in (links, tail), (links, head), (trunks, tail), (trunks, head):
             ordered = some[np.argsort(ends[some], kind="stable")]
             arrays += [np.searchsorted(ends[ordered], np.arange(nodes + 1)), ordered]
-        self.trunk_starts, self.trunks = arrays[6][hosts:], arrays[7]  # by the switch that they leave
+        self.trunk_starts, self.trunks = (
+            arrays[6][hosts:],
+            arrays[7],
+        )  # by the switch that they leave
         turn = np.arange(len(trunks)) - arrays[6][tail[self.trunks]]
         too_many = f"a switch may have up to {NO_CHOICE:,} links to other switches"
         require(turn.max(initial=0) < NO_CHOICE, too_many)
@@ -113,14 +116,20 @@ class Graph:
     def chosen(self, choices: np.ndarray, rows: np.ndarray) -> np.ndarray:
         """`[class, row]`: the links that some rows of such a table stand for, or NO_LINK."""
         places = np.ascontiguousarray(choices[rows].T)
-        return self._trunks_or_none[np.where(places == NO_CHOICE, -1, self.trunk_starts[rows] + places)]
+        return self._trunks_or_none[
+            np.where(places == NO_CHOICE, -1, self.trunk_starts[rows] + places)
+        ]
 
     def first_stray(
-        self, offsets: np.ndarray, links: np.ndarray, last: np.ndarray, tables: dict[int, np.ndarray]
+        self,
+        offsets: np.ndarray,
+        links: np.ndarray,
+        last: np.ndarray,
+        tables: dict[int, np.ndarray],
     ) -> int:
         """The first route that no class takes, or -1. Routes must be unbroken, and of int64.
 
-        `last` is each one's last switch as int32, or 0 if it has no trunk. `tables` has the choices.
+        `last` is each one's last switch as int32, or 0 with no trunk. `tables` has their choices.
         """
         addresses, classes = np.zeros((2, self._nodes), np.int64)
         addresses[list(tables)] = [it.__array_interface__["data"][0] for it in tables.values()]
@@ -130,7 +139,10 @@ class Graph:
 
     def _ranks_and_choices(self, last: int) -> tuple[np.ndarray, np.ndarray]:
         switches = self._nodes - self._hosts
-        ranks, room = np.empty((switches, 2), np.int32), np.empty(switches * MOST_CLASSES, np.uint16)
+        ranks, room = (
+            np.empty((switches, 2), np.int32),
+            np.empty(switches * MOST_CLASSES, np.uint16),
+        )
         classes = _unlocked.graph_forwarding(self._own, last, ranks.ctypes.data, room.ctypes.data)
         if not classes:
             raise MemoryError

@@ -71,9 +71,12 @@ def mix_of(job: Workload, entries: Sequence[GroupsEntry], folder: Path) -> Mix:
     for number, (kind, entry) in enumerate(zip(kinds, entries, strict=True)):
         with naming(f"groups[{number}]"):
             require(not name_problem(kind) and "/" not in kind, "name: use plain text with no /")
+            twins: dict[int | bytes, Workload] = {}
             for position, members in enumerate(_groups(entry, job, host_of)):
                 require(len(calls) < MAX_CALLS, f"more than the limit of {MAX_CALLS:,} groups")
-                workload = _workload(entry, job, host_of, members, folder)
+                key = position if entry.matrix else np.sort(host_of[members]).tobytes()
+                if (workload := twins.get(key)) is None:
+                    workload = twins[key] = _workload(entry, job, host_of, members, folder)
                 skew = _skew(entry, workload, seed=len(calls))
                 ranks = tuple(sorted(members.tolist()))
                 calls.append(Call(kind, f"{kind}/{position}", ranks, workload, skew))

@@ -14,7 +14,7 @@ from timeweave.model.schedule import Schedule
 from timeweave.model.topology import Topology
 
 SHARE_LIMITS = dict.fromkeys(("links", "rates", "relays", "rooms"), MAX_SENDS)
-_OF_THE_WHOLE = ("names", "index", "tail", "head", "wiring", "latency_ps")
+_OF_THE_WHOLE = ("names", "index", "tail", "head", "wiring", "latency_ps", "ceiling", "bond")
 
 
 class Amounts(NamedTuple):

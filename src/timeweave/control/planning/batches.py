@@ -72,8 +72,8 @@ def loads_of(needs: Iterable[Need], links: int) -> dict[Kind, np.ndarray]:
 def overdrawn(needs: Collection[Need], rate: np.ndarray) -> list[Plan]:
     """The plans on links that one kind's calls, each at its own pace, fill past the job's `rate`.
 
-    Each flow fits, but repairs and their ends leave a job with parts of several flows. A share that
-    a call has no use for harms nobody, and is no reason to replan a group that no fault has touched.
+    Each flow fits, but repairs and their ends leave a job with parts of several flows. An unused
+    share harms nobody, and is no reason to replan a group that no fault has touched.
     """
     totals: dict[Kind, np.ndarray] = {}
     plans = [it.plan for it in needs if it.plan and it.valid and it.plan.facts.most_load_s]

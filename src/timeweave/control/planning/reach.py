@@ -185,7 +185,9 @@ def _unoffered(topology: Topology, leaves: np.ndarray, trunks: np.ndarray) -> np
     for column, last in enumerate(leaves.tolist()):
         if last not in parted:
             is_cut_down = graph.class_count(last) == MOST_CLASSES
-            parted[last] = np.flatnonzero(graph.parted(last, trunks)) if is_cut_down else NO_SWITCHES
+            parted[last] = (
+                np.flatnonzero(graph.parted(last, trunks)) if is_cut_down else NO_SWITCHES
+            )
         if len(parted[last]):
             found[:, column] = np.isin(leaves, parted[last])
     return found

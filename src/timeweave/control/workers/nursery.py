@@ -15,8 +15,8 @@ import threading
 from collections.abc import Callable
 from pathlib import Path
 
-from timeweave.control.children import die_with_parent
 from timeweave.control.workers.tasks import NUMBER
+from timeweave.machine import die_with_parent
 
 
 def serve(warm_up: Callable[[], None], reply_to: Callable[[bytes], bytes]) -> None:

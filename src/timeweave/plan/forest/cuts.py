@@ -10,6 +10,8 @@ import numpy as np
 from timeweave.model.workload import Workload
 from timeweave.plan.place.bottlenecks import tiers
 
+ENTRIES_AT_ONCE = 1 << 18  # of the traffic of calls that are summed together
+
 
 class Cut(NamedTuple):
     side: np.ndarray  # for each node; the links that lead from True to False are the cut's
@@ -69,11 +71,12 @@ def cut_times_s(
     shared: Workload, part: np.ndarray, crossing: np.ndarray, load: np.ndarray | None
 ) -> np.ndarray:
     """`[out or in, part]`: how long its links need for the `crossing` bytes, and for their load."""
-    ends = part[shared.topology.tail], part[shared.topology.head]
-    between = (ends[0] != ends[1]) & (shared.rate > 0)
-    supply = np.array([np.bincount(end, shared.rate * between, len(part)) for end in ends])
+    links = np.flatnonzero(shared.rate > 0)
+    ends = part[shared.topology.tail[links]], part[shared.topology.head[links]]
+    between = ends[0] != ends[1]
+    supply = np.array([np.bincount(end, shared.rate[links] * between, len(part)) for end in ends])
     if load is not None and load.any():
-        crossing = crossing + [np.bincount(end, load * between, len(part)) for end in ends]
+        crossing = crossing + [np.bincount(end, load[links] * between, len(part)) for end in ends]
     return crossing / np.where(supply > 0, supply, np.inf)
 
 
@@ -84,21 +87,40 @@ def crossing_bytes(
     domain: np.ndarray | None = None,
 ) -> np.ndarray:
     """`[out or in, part]`: the least, or else with a copy of a shard for each `domain`."""
+    alike: dict[tuple[str, int], list[int]] = {}
+    for number, workload in enumerate(workloads):
+        alike.setdefault((workload.collective, len(workload.hosts)), []).append(number)
     crossing = np.zeros((2, len(part)))
-    for workload, count in zip(workloads, copies, strict=True):
-        hosts, traffic = list(workload.hosts), workload.traffic
-        parts, own = np.unique(part[hosts], return_inverse=True)
-        if len(parts) == 1:
-            continue
-        if workload.collective == "all-to-all":
-            foreign = traffic if len(parts) == len(hosts) else (own[:, None] != own) * traffic
-            found = np.array([np.bincount(own, foreign.sum(axis)) for axis in (1, 0)])
-        else:
-            inside = np.bincount(own, traffic)
-            found = np.array([inside, inside.sum() - inside])
-            if domain is not None:
-                domains = np.bincount(own[np.unique(domain[hosts], return_index=True)[1]])
-                found *= [domains.sum() - domains, domains]
-            found = found if workload.collective == "all-gather" else found[::-1]
-        crossing[:, parts] += found * count
+    for (collective, count), numbers in alike.items():
+        step = max(ENTRIES_AT_ONCE // count ** (2 if collective == "all-to-all" else 1), 1)
+        for some in (numbers[at : at + step] for at in range(0, len(numbers), step)):
+            own, weight = [workloads[it] for it in some], np.array([copies[it] for it in some])
+            crossing += _crossing_alike(own, weight, part, domain)
     return crossing
+
+
+def _crossing_alike(
+    workloads: Sequence[Workload], copies: np.ndarray, part: np.ndarray, domain: np.ndarray | None
+) -> np.ndarray:
+    """The same, for calls of one collective on equally many hosts."""
+    hosts, collective = np.array([it.hosts for it in workloads]), workloads[0].collective
+    traffic = (
+        np.array([it.traffic for it in workloads]) if workloads[1:] else workloads[0].traffic[None]
+    )
+    where, call = part[hosts], np.arange(len(hosts))[:, None]
+    if collective == "all-to-all":
+        foreign = (where[:, :, None] != where[:, None]) * traffic
+        found = np.array([(foreign.sum(axis) * 1.0 * copies[:, None]).ravel() for axis in (2, 1)])
+        return np.array([np.bincount(where.ravel(), it, len(part)) for it in found])
+    keys, own = np.unique((call * len(part) + where).ravel(), return_inverse=True)
+    of_call, parts = np.divmod(keys, len(part))
+    inside = np.bincount(own, traffic.ravel())
+    found = np.array([inside, np.bincount(of_call, inside)[of_call] - inside])
+    if domain is not None:
+        domains = np.bincount(
+            own[np.unique(call * len(part) + domain[hosts], True)[1]], None, len(keys)
+        )
+        found *= [np.bincount(of_call, domains)[of_call] - domains, domains]
+    found *= copies[of_call] * (np.bincount(of_call) > 1)[of_call]
+    found = found if collective == "all-gather" else found[::-1]
+    return np.array([np.bincount(parts, it, len(part)) for it in found])

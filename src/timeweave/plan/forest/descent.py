@@ -9,6 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from timeweave.plan.forest import tuning
+from timeweave.plan.forest.closing import Closing
 from timeweave.plan.forest.proofs import Proof
 from timeweave.plan.forest.search import Search
 from timeweave.plan.forest.strands import Strands
@@ -31,7 +32,7 @@ class Descent:
         self._budget = float(np.clip(tuning.WORK_A_SEND * search.least_sends, *tuning.MOST_WORK))
         self._budget *= 1 if search.shape.is_free else tuning.SHALLOW_WORK
         self._round_work, self._most_work = 0, self._budget
-        self._links = len(search.calls) * len(search.rate)
+        self._closing = Closing(search)
         self.best, self.time_s, self.finish_s = search.strands, np.inf, np.inf
 
     def run(self) -> Strands:
@@ -183,11 +184,7 @@ class Descent:
 
     def _hurried(self) -> Options:
         """With a deadline that leaves time for what follows the search. The proof keeps it too."""
-        closing_s = tuning.CLOSING_S_PER_NODE * self._search.strands.nodes
-        closing_s += tuning.CLOSING_S_PER_CALL_LINK * self._links
-        if self._search.shape.is_free:
-            closing_s = max(closing_s, tuning.CLOSING_PLANTINGS * self._search.planting_s)
-        self._proof.reserve_s = closing_s
+        self._proof.reserve_s = closing_s = self._closing.time_s()
         return self._search.options.leaving(
             closing_s + self._proof.checking_s * self._search.shape.is_free
         )

@@ -148,12 +148,12 @@ def sends_of(strands: Strands, options: Options, is_free: bool, threads: Executo
     """For each call. With `is_free`, its repeats are chosen anew for the depth of its trees."""
     call = strands.records["call"]
     owns = np.split(np.argsort(call, kind="stable"), np.bincount(call).cumsum()[:-1])
+    return list(threads.map(lambda own: sends_of_call(strands, own, options, is_free), owns))
 
-    def listed(own: np.ndarray, repeats: int) -> Sends:
-        sends = Sends(strands, own, repeats, options)
-        return sends.repeated(_better_repeats(sends)) if is_free else sends
 
-    return list(threads.map(listed, owns, strands.repeats.tolist()))
+def sends_of_call(strands: Strands, own: np.ndarray, options: Options, is_free: bool) -> Sends:
+    sends = Sends(strands, own, int(strands.repeats[strands.records["call"][own[0]]]), options)
+    return sends.repeated(_better_repeats(sends)) if is_free else sends
 
 
 def _better_repeats(sends: Sends) -> int:

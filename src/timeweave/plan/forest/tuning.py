@@ -85,3 +85,6 @@ LEAST_PROVED_AT_ONCE = 16  # calls, by one thread
 # About what follows the search, to emit, verify and write. It matters only to a deadline.
 CLOSING_S_PER_NODE, CLOSING_S_PER_CALL_LINK = 1.2e-6, 6e-8
 CLOSING_PLANTINGS = 2.0  # or so many times what planting took, which follows a busy machine
+# With many calls, it is timed on one in so many. The slack is for listing sends, and for what all
+# cores share. It covers the steps that only the whole job has, such as adding up the shares.
+REHEARSED_ONE_IN, REHEARSAL_SLACK = 32, (3.0, 2.0)

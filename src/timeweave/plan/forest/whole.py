@@ -11,10 +11,11 @@ import numpy as np
 
 from timeweave.model.limits import MAX_REPEATS
 from timeweave.model.schedule import Schedule
-from timeweave.model.share import Amounts, Share, share_of
+from timeweave.model.share import share_of
 from timeweave.model.twins import twins_of
 from timeweave.model.workload import Workload
 from timeweave.plan.forest import tuning
+from timeweave.plan.forest.closing import finished
 from timeweave.plan.forest.cuts import divisions, tightest_cut
 from timeweave.plan.forest.planner import Flow, free_flow, shallow_flow, thread_pool
 from timeweave.plan.forest.proofs import Proof
@@ -84,10 +85,10 @@ def _with_gateways(workloads: Sequence[Workload], copies: Sequence[int]) -> list
 
 
 def _timed(flow: Flow, threads: Executor) -> list[Schedule]:
-    def finished(sends: Sends, time_s: float) -> Schedule:
-        return _finished(sends.schedule(time_s))
+    def timed(sends: Sends, time_s: float) -> Schedule:
+        return finished(sends.schedule(time_s))
 
-    return list(threads.map(finished, flow.sends, _sending_times_s(flow).tolist()))
+    return list(threads.map(timed, flow.sends, _sending_times_s(flow).tolist()))
 
 
 def _sending_times_s(flow: Flow) -> np.ndarray:
@@ -136,20 +137,3 @@ def _in_finer_pieces(flow: Flow, threads: Executor) -> list[Schedule]:
 
 def _sent_straight(calls: Sequence[Call], chosen: Sequence[bool]) -> list[Call]:
     return [call.sent_straight() if it else call for call, it in zip(calls, chosen, strict=True)]
-
-
-def _finished(schedule: Schedule) -> Schedule:
-    """With a certificate, and with room for its gateways in its share."""
-    workload, share = schedule.workload, schedule.workload.topology
-    assert isinstance(share, Share)
-    if workload.experts:
-        room = share.relay_buffer
-        room[workload.gateways] += workload.experts.least_buffer_bytes
-        workload = replace(workload, topology=Share.of(share.whole, share.rates, Amounts.of(room)))
-    # On a share that it fills, any host's ports prove the bound.
-    if workload.collective == "all-to-all":
-        certificate, used = np.zeros(len(share.tail), bool), share.rates.at
-        certificate[used[share.tail[used] == schedule.chunk_origin[0]]] = True
-    else:
-        certificate = np.arange(len(share.names)) != workload.hosts[0]
-    return replace(schedule, workload=workload, certificate=certificate)

@@ -17,12 +17,12 @@ from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
-from timeweave.control.children import die_with_parent
 from timeweave.control.storage.disk import Watchdog
 from timeweave.control.storage.replicated.credentials import Credentials
 from timeweave.control.storage.replicated.etcd_client import EtcdClient
 from timeweave.control.storage.store import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
 from timeweave.errors import InputError, Unavailable
+from timeweave.machine import die_with_parent
 from timeweave.remote.durable import sync_folder
 
 log = logging.getLogger(__name__)
