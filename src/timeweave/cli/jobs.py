@@ -11,7 +11,7 @@ from urllib.parse import quote
 import click
 import msgspec
 
-from timeweave.cli.options import PATH
+from timeweave.cli.options import PATH, note
 from timeweave.cli.service import PLANNING_TIMEOUT_S, Service, milliseconds, on_service, table
 from timeweave.errors import InputError
 from timeweave.remote import admin
@@ -90,6 +90,7 @@ def submit(
     Hosts are matched by name. The links and rates are the running cluster's.
     """
     from timeweave.control.state.demands import request_for, side_by_side
+    from timeweave.model.mix import Mix
     from timeweave.model.topology_file import FILE_NAMES, decode_topology
     from timeweave.model.workload_file import avoided_pairs, load_calls, load_run
 
@@ -103,6 +104,10 @@ def submit(
         request = side_by_side(request, workload.topology, run.side_by_side)
     request = msgspec.structs.replace(request, weight=weight or run.weight, wait=not no_wait)
     service.show_job(service.call("PUT", _job_path(name), request, into=admin.JobInfo))
+    if isinstance(workload, Mix):
+        from timeweave.plan.place.ordering import advice
+
+        note(advice(workload))
 
 
 @job.command()

@@ -33,3 +33,9 @@ def refuse_to_overwrite(source: Path | None, output: Path | None) -> None:
     for file in files_of(source) if source.is_dir() else [source]:
         if file.is_file() and output.samefile(file):
             raise click.UsageError(f"{output} is an input; choose another output")
+
+
+def note(text: str) -> None:
+    """Unless it is empty."""
+    if text:
+        click.echo(f"Note: {text}", err=True)

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from timeweave.cli.options import FOLDER, PATH, json_option, refuse_to_overwrite
+from timeweave.cli.options import FOLDER, PATH, json_option, note, refuse_to_overwrite
 from timeweave.errors import InputError
 
 if TYPE_CHECKING:
@@ -101,7 +101,7 @@ def place_command(
         job = load_calls(source, topology)
     if isinstance(job, Mix):
         require(not regroup, "--regroup goes with a matrix, not with groups")
-        (first, before_s), (placed, after_s) = place_mix(job, spare)
+        (first, before_s), (placed, after_s) = place_mix(job, spare, note)
         start_hosts, names = first.hosts, [topology.names[host] for host in placed.hosts]
         if output and source:
             _save_groups(job, names, source, output)

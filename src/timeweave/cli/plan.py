@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from timeweave.cli.options import FILE, PATH, json_option, refuse_to_overwrite
+from timeweave.cli.options import FILE, PATH, json_option, note, refuse_to_overwrite
 from timeweave.cli.progress import progress_bar
 
 if TYPE_CHECKING:
@@ -21,11 +21,8 @@ if TYPE_CHECKING:
     from timeweave.model.workload import Workload
     from timeweave.plan.options import Options
 
+ADVISED_FROM_S = 5.0  # of time left; the advice takes up to a second
 OUT_OF_TIME = "the time limit was reached; more time may narrow the gap"
-
-
-def _note(text: str) -> None:
-    click.echo(f"Note: {text}", err=True)
 
 
 def _constrained(
@@ -63,7 +60,10 @@ def _plan_groups(mix: Mix, options: Options, output: Path, began: float, as_json
     from timeweave.model.mix_file import encode_mix
     from timeweave.model.schedule_file import version_of
     from timeweave.plan.mix.planner import plan_mix
+    from timeweave.plan.place.ordering import advice
 
+    if options.left_s() > ADVISED_FROM_S:
+        note(advice(mix))
     schedules, verdict = plan_mix(mix, options)
     write_atomically(output, data := encode_mix(schedules, may_fork=True))
     version, plan_s, limited = (
@@ -137,7 +137,7 @@ def plan(
 
         given = load_calls(workload_dir)
         deadline = None if time_limit is None else began + time_limit
-        options = Options(chunks, epochs, deadline, progress, _note, exact=exact, may_fork=True)
+        options = Options(chunks, epochs, deadline, progress, note, exact=exact, may_fork=True)
         if isinstance(given, Mix):
             calls = (
                 replace(

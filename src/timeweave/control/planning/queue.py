@@ -211,6 +211,8 @@ class Queue:
                     {n: n.problem for n in batch},
                 )
                 return Solving(first, priority, effort, first.problem, now_s, batch=problems)
+            if priority in URGENT:  # it starts in a moment
+                self._urgent_s = now_s
         return None
 
     def _fellows(self, need: Need, priority: Priority) -> Iterator[Need]:

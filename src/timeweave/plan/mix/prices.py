@@ -16,6 +16,7 @@ import numpy as np
 
 from timeweave.errors import InputError
 from timeweave.model.mix import Mix
+from timeweave.model.twins import twins_of
 from timeweave.model.workload import Workload
 from timeweave.plan import api
 from timeweave.plan.forest.proofs import Proof
@@ -37,6 +38,12 @@ class Priced(NamedTuple):
 def mix_bound_s(mix: Mix) -> float:
     """Seconds that no schedules can beat for all of these calls together."""
     return joint_bound(mix.workloads, price_mix(mix).price)
+
+
+def cuts_bound_s(mix: Mix) -> float:
+    """The same from the cuts around hosts, racks and pods alone, which is quick at any size."""
+    distinct, copies, _ = twins_of(mix.workloads)
+    return Proof(distinct, api.NO_OPTIONS, copies).bound_s if distinct else 0.0
 
 
 def price_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> Priced:

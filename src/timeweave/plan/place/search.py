@@ -52,7 +52,7 @@ def usable_hosts(job: Workload, free: Sequence[int]) -> list[list[int]]:
     return sorted(parts.values(), key=lambda part: -sum(hosts[host].ranks for host in part))
 
 
-def searched_hosts(job: Workload, free: Sequence[int]) -> list[list[int]]:
+def _searched_hosts(job: Workload, free: Sequence[int]) -> list[list[int]]:
     parts = usable_hosts(job, free)
     require(max(map(len, parts)) <= MAX_FREE_HOSTS, f"at most {MAX_FREE_HOSTS:,} hosts may be free")
     return parts
@@ -67,7 +67,7 @@ def place(
     matrix move too. The answer is deterministic unless the time limit cuts the search short.
     """
     deadline = time.monotonic() + time_limit_s
-    parts = searched_hosts(job, free)
+    parts = _searched_hosts(job, free)
     require(not regroup or job.matrix is not None, "only a job with a matrix can be regrouped")
     require(
         not regroup or sum(job.ranks) <= MAX_REGROUPED_RANKS,
@@ -94,7 +94,7 @@ def _place_within(
     ranks, matrix = sum(job.ranks), job.matrix
     if job.varying and job.matrix is not None:  # the hot receivers will move, so expect none
         job = replace(job, matrix=np.repeat(-(-job.matrix.sum(axis=1) // ranks)[:, None], ranks, 1))
-    search = _Search(check_workload(_on_free_hosts(job, hosts.tolist())), hosts, deadline)
+    search = _Search(check_workload(on_free_hosts(job, hosts.tolist())), hosts, deadline)
     before = search.best
     has_choices = job.matrix is not None or len(job.hosts) < len(hosts)
     if has_choices and before.bound_s > 0:
@@ -123,7 +123,7 @@ def _truly_bounded(
     return first, replace(after, bound_s=after_s)
 
 
-def _on_free_hosts(job: Workload, free: list[int]) -> Workload:
+def on_free_hosts(job: Workload, free: list[int]) -> Workload:
     if set(job.hosts) <= set(free):
         return job
     spare = {
