@@ -97,7 +97,7 @@ class Errands:
         self._cluster: Cluster | None = None
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._reports: dict[str, dict[int, float]] = {}  # unsent, by wiring
-        self._packet_loss = PacketLoss()
+        self.packet_loss = PacketLoss()
         self._refreshing = asyncio.Lock()
         self._fetching = asyncio.Semaphore(FETCHES_AT_ONCE)
         self._followed: dict[str, _Followed] = {}  # by name
@@ -300,7 +300,7 @@ class Errands:
         launches = sorted(set(map(launch_name, groups)))
         details = self.obstacles(), RELEASE, calls, self._stopping, launches
         counters = site.recent.report(now_s)
-        counters.lost_share = self._packet_loss.take()
+        counters.lost_share = self.packet_loss.take()
         beat = Heartbeat(self._registration, counters, now_s, *details, self.holdings())
         try:
             return await self._line.call(Kind.HEARTBEAT, beat, HeartbeatAnswer, CALL_TIMEOUT_S)

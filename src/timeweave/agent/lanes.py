@@ -24,7 +24,7 @@ from timeweave.remote.messages import Cluster, Registration
 
 Place = tuple[str, int]  # an address and a port
 
-_LANE = struct.Struct("<4s4sHBB")
+_LANE, _FAR_END = struct.Struct("<4s4sHBB"), slice(4, 10)  # pump/native/carrier.c reads it too
 
 
 class LaneParts(NamedTuple):
@@ -82,6 +82,11 @@ class Directory:
         """None for a restarted agent's old port, whose refusals say nothing of the new one."""
         owner = self._hosts.get(lane[:-1] + bytes(1))
         return owner.host if owner and owner.place in (None, self._places.get(owner.host)) else None
+
+    def lane_to(self, place: Place) -> Lane | None:
+        """One that has been in use."""
+        far_end = pack_lane(place[0], *place)[_FAR_END]
+        return next((lane for lane in self._hosts if lane[_FAR_END] == far_end), None)
 
     def locations(self, fabric: Fabric) -> Locations:
         return self._bases[fabric][1]

@@ -1,38 +1,50 @@
-"""The share of this host's TCP packets that the network loses, by the kernel's counts."""
+"""How many of this host's packets of data the network has lost or damaged, by port."""
 
 from __future__ import annotations
 
-from pathlib import Path
+from collections import Counter
+from socket import inet_ntoa
 
-FILES = Path("/proc/self/net/snmp"), Path("/proc/self/net/netstat")
+from timeweave.pump.pump import Pump
+from timeweave.remote.locations import Locations
+
 LEAST_PACKETS = 200  # fewer could not tell a loss of 1% from chance
 
 
-def _counts() -> dict[str, int]:
-    try:
-        rows = [line.split() for file in FILES for line in file.read_text().splitlines()]
-    except OSError:
-        return {}
-    rows = [row[1:] for row in rows if row[0] in ("Tcp:", "TcpExt:")]
-    return {
-        name: int(value)
-        for names, values in zip(rows[::2], rows[1::2], strict=True)
-        for name, value in zip(names, values, strict=True)
-    }
-
-
 class PacketLoss:
+    """Counts are from the agent's start, by the link that leaves each port.
+
+    `sent` and `lost` are of packets that left by the port, wherever on their way they were lost. A
+    packet that was only late is taken off again. `damaged` are frames that came in by it.
+    """
+
     def __init__(self) -> None:
-        self._sent = self._lost = 0
-        self.take()
+        self.sent, self.lost, self.damaged = Counter[int](), Counter[int](), Counter[int]()
+        self._sent = self._lost = 0  # since the last share
+        self._source: tuple[Pump, Locations, str] | None = None
+
+    def use(self, pump: Pump, locations: Locations, host: str) -> None:
+        self._source = pump, locations, host
+
+    def _read(self, pump: Pump, locations: Locations, host: str) -> None:
+        node, table = locations.topology.index.get(host), locations.table
+        ports = [] if node is None else table.links_out[node]
+        for address, sent, lost, damaged in pump.tallies():
+            self._sent, self._lost = self._sent + sent, self._lost + lost
+            entry = ports[0] ^ 1 if len(ports) == 1 else locations.link_to(inet_ntoa(address))
+            if entry is not None and (port := entry ^ 1) in ports:
+                self.sent[port] += sent
+                self.lost[port] += lost
+                self.damaged[port] += damaged
 
     def take(self) -> float:
-        """Since the last call that had enough packets; 0 if this one has too few."""
-        count = _counts().get
-        # TCP also repeats packets that were only late, and their receivers then say so.
-        sent, lost = count("TCPOrigDataSent", 0), count("RetransSegs", 0) - count("TCPDSACKRecv", 0)
-        if sent < self._sent + LEAST_PACKETS:
+        """The share lost since the last call that had enough packets; 0 if this one has too few.
+
+        It also brings the counts up to date.
+        """
+        if self._source:
+            self._read(*self._source)
+        if self._sent < LEAST_PACKETS:
             return 0.0
-        share = (lost - self._lost) / (sent - self._sent)
-        self._sent, self._lost = sent, lost
+        share, self._sent, self._lost = self._lost / self._sent, 0, 0
         return min(max(share, 0.0), 1.0)

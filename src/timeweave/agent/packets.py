@@ -87,6 +87,10 @@ class Packets:
         for sock in self._sockets:
             asyncio.get_running_loop().add_reader(sock.fileno(), self._read, sock, deliver)
 
+    @property
+    def descriptors(self) -> list[int]:
+        return [sock.fileno() for sock in self._sockets]
+
     def _read(self, sock: socket.socket, deliver: Callable[[bytes, float], object]) -> None:
         slots, arrivals = self._slots, self._arrivals
         for _ in range(BATCHES):

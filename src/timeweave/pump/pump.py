@@ -43,6 +43,7 @@ _WHOLE, _LOST, _DIAL, _BROKEN, _OUTPUT, _STARVED = range(6)
 _EVENT = struct.Struct(f"Qii{NAME_BYTES}s4x")
 _ROUTE = struct.Struct("PPPPd")
 _SPRAYING = struct.Struct("Qiiii")
+_TALLY, _TALLIES = struct.Struct("4s4xqqq"), 1024
 _PACKING = struct.Struct("Pd")
 _START = struct.Struct(f"QQIIqddd{_ROUTE.size}sP{_PACKING.size}s")
 _DIALLED = bytes(NAME_BYTES - LANE_BYTES)
@@ -185,6 +186,22 @@ class Pump(_Handle):
                 f"from {ports} ports"
             )
         self.sprays = True
+
+    def carry(
+        self, ticket: bytes, doors: Sequence[int], sources: Sequence[int], segments: bool
+    ) -> None:
+        """Its datagrams come and go by these sockets, which must outlive it."""
+        sockets = [
+            it for each in (doors, sources) for it in (array("i", each).tobytes(), len(each))
+        ]
+        if not native.pump_carry(self.address, *struct.unpack("Q", ticket), *sockets, segments):
+            raise TimeweaveError("the pump cannot take these sockets for its datagrams")
+
+    def tallies(self) -> list[tuple[bytes, int, int, int]]:
+        """Since the last call, by own address: packets sent and lost, and damaged frames."""
+        room = ctypes.create_string_buffer(_TALLIES * _TALLY.size)
+        count = native.pump_tallies(self.address, room)
+        return list(_TALLY.iter_unpack(room.raw[: count * _TALLY.size]))
 
     def relay_room(self, room_bytes: int = -1) -> int:
         """Set how much it may hold for other hosts, if given. Returns how much it holds."""

@@ -34,7 +34,7 @@ class Locations:
     def __init__(self, topology: Topology, cluster: Cluster, table: RouteTable, port: int) -> None:
         """With an address plan, every agent listens on `port`."""
         self.topology, self.table, self._port = topology, table, port
-        base = cluster.address_base
+        self.mtu, base = cluster.mtu, cluster.address_base
         self._plan = AddressPlan(topology, base, table) if base else None
         self._agents = {
             topology.index[agent.host]: (agent.address, agent.port)

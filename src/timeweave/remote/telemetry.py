@@ -127,7 +127,7 @@ class Counters(msgspec.Struct):
     stalls: list[Stall] = []
     usage: Usage = msgspec.field(default_factory=Usage)  # since the last heartbeat
     saved_bytes: int = 0  # that packing took off `sent_bytes`
-    lost_share: float = 0.0  # of its host's TCP packets, lately
+    lost_share: float = 0.0  # of its agent's packets of data, lately
 
 
 class Heartbeat(msgspec.Struct):

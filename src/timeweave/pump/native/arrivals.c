@@ -103,7 +103,7 @@ static void take(Pump *pump, Channel *channel, const uint8_t *back, const Head *
     Slot *slot = slot_for(pump, channel, head);
     if (!slot || slot->verdict == BEING_READ) return;
     Receipt receipt = {.arrived_s = arrived_s, .first = (uint16_t)(head->piece + count - head->label.count), .verdict = slot->verdict};
-    bool answers = head->label.count;
+    bool answers = head->label.count, is_news = !slot->verdict;
     if (!slot->verdict && piece_count(head) == 1) {
         receipt.verdict = deliver(pump, channel, head, bytes, arrived_s);
     } else if (!slot->verdict) {
@@ -115,6 +115,7 @@ static void take(Pump *pump, Channel *channel, const uint8_t *back, const Head *
         for (int i = 0; i < head->label.count; i++) receipt.got |= (uint64_t)has_bit(partial->got, receipt.first + i) << i;
         partial_leave(pump, partial);
     }
+    if (receipt.verdict == WHOLE_MESSAGE + DAMAGED && is_news) TALLY(pump, back + SOURCE_AT, damaged, 1);
     if (!head->label.count) receipt.first = head->piece;
     if (answers) reply(pump, back, head->label, receipt);
 }

@@ -37,7 +37,14 @@ static void take_off(Spray *spray, Unit *unit) {
     unit->message->flow->flying_bytes += unit->bytes;
 }
 
-static void land(Spray *spray, Unit *unit) {
+/* A unit's pieces count as lost when it lands, less those that its receipt shows, however late that comes. */
+static void tally_lost(Pump *pump, const Channel *channel, int end, int count) {
+    if (end < channel->end_count) TALLY(pump, channel->ends[end].lane + SOURCE_AT, lost, count);
+}
+
+static void land(Pump *pump, Unit *unit) {
+    Spray *spray = pump->spray;
+    tally_lost(pump, unit->message->channel, unit->draw.end, unit->count);
     Unit *last = spray->timers[--spray->timer_count];
     if (last != unit) timer_place(spray, last, unit->timer);
     unit->timer = -1;
@@ -57,7 +64,7 @@ static Unit *unit_new(Message *message, int first, int count) {
 void unit_end(Pump *pump, Unit *unit) {
     if (unit->timer >= 0) {
         way_keep(unit->message->channel, unit->draw, unit->sent_s);
-        land(pump->spray, unit);
+        land(pump, unit);
     }
     list_remove(&unit->in_message), list_remove(&unit->late);
     free(unit);
@@ -134,6 +141,7 @@ static void launch(Pump *pump, Unit *unit, Burst *burst, double now_s) {
     unit->bytes = pieces_bytes(message->length, message->piece_bytes, unit->first, unit->count);
     unit->sent_s = now_s, unit->due_s = now_s + patience_s(spray, unit), unit->tries++;
     take_off(spray, unit);
+    TALLY(pump, channel->ends[unit->draw.end].lane + SOURCE_AT, sent, unit->count);
     flow->free_s = fmax(flow->free_s, now_s - 3 * spray->noise_s) + unit->bytes * flow->trip_s / (CATCH_UP * flow->window_bytes);
     *burst = (Burst){
         .way = way_of(channel, unit->draw),
@@ -200,7 +208,7 @@ static void overdue(Pump *pump, Unit *unit, double now_s) {
     Spray *spray = pump->spray;
     Channel *channel = unit->message->channel;
     Flow *flow = unit->message->flow;
-    land(spray, unit);
+    land(pump, unit);
     flow_lost(flow, unit->bytes);
     way_lost(pump, unit, now_s);
     if (unit->tries >= SILENT_TRIES && channel->heard_s < unit->sent_s) channel_fall_silent(pump, channel, now_s);
@@ -238,7 +246,7 @@ static void answer(Pump *pump, Unit *unit, bool is_whole, Delay delay, double no
     int lost = 0;
     for (int i = 0; i < unit->count && !is_whole; i++) lost += !has_bit(message->got, unit->first + i);
     way_report(pump, message->channel, unit->draw, unit->bytes, delay.queue_s + pump->spray->noise_s);
-    if (unit->timer >= 0) way_answered(pump, unit, delay.queue_s, delay.trip_s), land(pump->spray, unit);
+    if (unit->timer >= 0) way_answered(pump, unit, delay.queue_s, delay.trip_s), land(pump, unit);
     if (lost) flow_lost(message->flow, unit->bytes * lost / unit->count), defer(pump->spray, unit, now_s);
     else unit_end(pump, unit);
 }
@@ -255,6 +263,8 @@ void unit_hear(Pump *pump, const Receipt *receipt, double arrived_s) {
     int bytes = is_known ? pieces_bytes(message->length, message->piece_bytes, receipt->first, receipt->label.count) : 0;
     Delay delay = delay_measure(spray, channel, receipt, bytes, arrived_s);
     delay.trip_s = now_s - delay.sent_s;
+    tally_lost(pump, channel, receipt->label.end,
+               receipt->verdict >= WHOLE_MESSAGE ? -receipt->label.count : -__builtin_popcountll(receipt->got));
     delay_learn(spray, channel, is_known ? message->flow : &spray->prompt, delay);
     if (!is_known) return;
     Unit *unit = unit_for(message, receipt);
