@@ -21,6 +21,7 @@ from timeweave.errors import (
 if TYPE_CHECKING:
     from timeweave.client.elastic.runs import run
     from timeweave.client.elastic.state import State
+    from timeweave.client.experts.balance import ExpertLayout, balance_experts
     from timeweave.client.experts.reference import reference_combine
     from timeweave.client.group import Group, connect
     from timeweave.client.reformed import Reformed
@@ -30,6 +31,7 @@ if TYPE_CHECKING:
 
 __all__ = [
     "CollectiveError",
+    "ExpertLayout",
     "Group",
     "InputError",
     "JobEnded",
@@ -41,6 +43,7 @@ __all__ = [
     "StateError",
     "TimeweaveError",
     "UnwrittenResult",
+    "balance_experts",
     "connect",
     "load_schedule",
     "reference_combine",
@@ -57,6 +60,8 @@ _MODULES = {
     "Pending": "client.session.pending",
     "Receipt": "client.session.pending",
     "load_schedule": "model.schedule_file",
+    "ExpertLayout": "client.experts.balance",
+    "balance_experts": "client.experts.balance",
     "reference_combine": "client.experts.reference",
     "reference_reduce_scatter": "protocol.sums",
 }

@@ -93,6 +93,14 @@ def test_an_example_learns_as_it_does_on_gloo(bed, tmp_path, example):
     assert losses[-1] < 0.9 * losses[0]
 
 
+def test_replicas_of_busy_experts_even_out_the_load_and_train_to_the_same_loss(bed, tmp_path):
+    printed = run(bed, tmp_path, [sys.executable, EXAMPLES / "balanced_moe.py"])
+    found = re.findall(r"loss (\S+) to (\S+), imbalance (\S+)", printed)
+    (first, plain, uneven), (_, balanced, even) = (map(float, each) for each in found)
+    assert balanced == pytest.approx(plain, rel=1e-5) and plain < 0.9 * first
+    assert even < 1.2 and uneven > 2
+
+
 def test_under_torchrun(bed, tmp_path):
     torchrun = (
         'exec "$0" -m torch.distributed.run --nnodes 3 --node-rank $RANK '
