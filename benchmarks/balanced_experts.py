@@ -63,16 +63,26 @@ def rank_main(count: int, top_k: int, skew: float, steps: int, seed: int) -> Non
 @click.option("--experts", default=64)
 @click.option("--top-k", default=2)
 @click.option("--skew", default=0.9)
-@click.option("--hosts", default=16, help="In racks of four.")
+@click.option("--hosts", default=16)
+@click.option(
+    "--thin-uplinks", is_flag=True, help="Racks of four behind 4:1 uplinks, not one rack."
+)
 @click.option("--steps", default=5)
 @click.option("--seed", default=1)
 @click.option("--slowdown", default=4000.0)
 def main(
-    experts: int, top_k: int, skew: float, hosts: int, steps: int, seed: int, slowdown: float
+    experts: int,
+    top_k: int,
+    skew: float,
+    hosts: int,
+    thin_uplinks: bool,
+    steps: int,
+    seed: int,
+    slowdown: float,
 ) -> None:
     arguments = json.dumps([experts, top_k, skew, steps, seed])[1:-1]
     program = f"from benchmarks.balanced_experts import rank_main; rank_main({arguments})"
-    topology = leaf_spine(hosts // 4, 4, 2, ranks=1)
+    topology = leaf_spine(*((hosts // 4, 4, 2) if thin_uplinks else (1, hosts, 1)), ranks=1)
     with tempfile.TemporaryDirectory() as state, api.up(topology, state, slowdown=slowdown) as bed:
         sys.exit(any(bed.launch([sys.executable, "-c", program]).wait().values()))
 
