@@ -14,7 +14,7 @@ import secrets
 import sys
 import time
 from collections.abc import Iterator, Sequence
-from functools import lru_cache, partial
+from functools import lru_cache
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
@@ -51,10 +51,6 @@ TIMEOUT_S = 15.0
 _read = lru_cache(64)(read_answer)  # real ranks would each decode it, on their own cores
 
 
-class _File(msgspec.Struct):
-    file: str
-
-
 class _Agent:
     def __init__(self, state: StateDir, host: str, ranks: range) -> None:
         self.host, self.ranks, self.heard_s = host, ranks, 0.0
@@ -65,10 +61,8 @@ class _Agent:
         self._beating: asyncio.Task[None] | None = None
 
     async def start(self) -> None:
-        call = partial(self._line.controllers.call, timeout_s=120)
-        cluster = await crew.run(partial(call, "GET", "/v1/cluster?outline&starting", into=_File))
-        await crew.run(partial(call, "GET", f"/v1/topologies/{cluster.file}", into=bytes))
-        await crew.run(call, "POST", "/v1/agents", self._registration)
+        described = await self._line.describe(True, 120)
+        await self._line.register(self._registration, described.ticket, 120)
         self._beating = asyncio.create_task(self._beat())
 
     async def _beat(self) -> None:

@@ -9,6 +9,7 @@ from unittest.mock import Mock
 
 import msgspec
 import pytest
+import zstandard
 
 from tests.agent.test_errands import until
 from tests.client.ranks import star
@@ -17,6 +18,7 @@ from timeweave.agent.errands import Errands
 from timeweave.agent.lanes import pack_lane
 from timeweave.errors import Unavailable
 from timeweave.model.membership import Member, Membership
+from timeweave.remote.line import Description
 from timeweave.remote.messages import Cluster, Registration
 
 LANE, REFUSED, RESET = b"l" * 12, errno.ECONNREFUSED, errno.ECONNRESET
@@ -78,8 +80,7 @@ class Relay:
 
     def __init__(self, own_port=7000):
         self.port, self.up, self.dead = 7001, True, []
-        errands = self.errands = Errands(None, None, Registration("h0", 1, "127.0.0.1", own_port))
-        errands._call = self.call
+        errands = self.errands = Errands(None, self, Registration("h0", 1, "127.0.0.1", own_port))
         fabric = errands.directory.fabric(cluster := self.cluster())
         errands._cluster, self.lane = cluster, fabric.describe(fabric.find(0, 1, {}, 0)).way
         errands.node = SimpleNamespace(
@@ -97,12 +98,12 @@ class Relay:
         agents = [Registration(f"h{i}", p, "127.0.0.1", p) for i, p in enumerate((7000, self.port))]
         return Cluster(1, msgspec.Raw(star(1, 1).to_json()), 1.0, None, 9000, agents)
 
-    async def call(self, *_, into):
+    async def describe(self, *_):
         if self.up is None:
             await asyncio.Future()
         if not self.up:
             raise Unavailable("no leader")
-        return self.cluster()
+        return Description(zstandard.compress(msgspec.json.encode(self.cluster())))
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import re
 import socket
 import ssl
@@ -28,7 +29,7 @@ class Served:
         self.state, self.count = new_state(tmp_path, tls=tls), 0
 
     @contextlib.asynccontextmanager
-    async def listening(self):
+    async def listening(self, handler=None):
         async def answer(_):
             return web.json_response("served", headers={PROTOCOL_HEADER: str(PROTOCOL)})
 
@@ -36,7 +37,7 @@ class Served:
             self.count += 1
             return server()
 
-        server, context = web.Server(answer), None
+        server, context = web.Server(handler or answer), None
         if self.state.tls:
             context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
             context.load_cert_chain(self.state.cert_file, self.state.key_file)
@@ -121,6 +122,25 @@ def test_lone_ranks_that_hang_up_at_once_are_rationed_too(tmp_path, tls, monkeyp
 
     monkeypatch.setattr(admission, "LONE_BURST", 3)
     monkeypatch.setattr(admission, "LONE_HANDSHAKES_PER_S", 1e-4)
+    uvloop.run(run())
+
+
+def test_callers_that_stall_in_a_handshake_hold_no_thread_and_large_bodies_pass(tmp_path):
+    async def echo(request):
+        body = await request.content.read()
+        return web.Response(body=body, headers={PROTOCOL_HEADER: str(PROTOCOL)})
+
+    async def run():
+        served, body = Served(tmp_path, tls=True), os.urandom(20 << 20)
+        async with served.listening(echo), contextlib.AsyncExitStack() as stack:
+            for _ in range(100):
+                stalled = stack.enter_context(socket.create_connection(served.state.address_of(0)))
+                stalled.sendall(b"\x16\x03\x01")
+            client = stack.enter_context(contextlib.closing(Controllers(served.state)))
+            for _ in range(2):
+                assert await asyncio.to_thread(client.call, "PUT", "/", body, into=bytes) == body
+        assert served.count == 1
+
     uvloop.run(run())
 
 

@@ -5,6 +5,8 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import random
+import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine
 from dataclasses import dataclass
 from functools import partial
@@ -27,7 +29,7 @@ from timeweave.protocol.telemetry.open_calls import open_calls, with_members
 from timeweave.pump.pump import Lane
 from timeweave.remote.addressing import check_neighbour_table
 from timeweave.remote.admin import DEFAULT_JOB
-from timeweave.remote.connection import Controllers, Refused
+from timeweave.remote.connection import Controllers, Refused, decompressed
 from timeweave.remote.line import Kind
 from timeweave.remote.locations import Locations
 from timeweave.remote.messages import (
@@ -63,6 +65,7 @@ CONFIRM_S = 1.0  # for the controllers to say where an agent that refuses is now
 GATHER_S = 0.1  # link measurements this close together cause one replan
 STALL_S, MAX_STALLS = 0.25, 4
 FETCHES_AT_ONCE = 8
+SPREAD_S_A_HOST = 0.002  # about what the leader takes to admit an agent
 REPORTED_RANKS = 200_000  # in one request, which keeps it within the limit of a body
 
 
@@ -98,11 +101,12 @@ class Errands:
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._reports: dict[str, dict[int, float]] = {}  # unsent, by wiring
         self.packet_loss = PacketLoss()
+        self._said = "", 0.0  # the last error that it logged, and about when
         self._refreshing = asyncio.Lock()
         self._fetching = asyncio.Semaphore(FETCHES_AT_ONCE)
         self._followed: dict[str, _Followed] = {}  # by name
         self._unsent: dict[str, GroupReport] = {}
-        self._serial = 0
+        self._serial, self._ticket, self._has_joined = 0, "", False
         poll = partial(self._call, "POST", "/v1/surveys/poll", into=Task)
         self.surveyor = Surveyor(poll, registration)
 
@@ -112,14 +116,13 @@ class Errands:
         while True:
             try:
                 fabric = await self._load_fabric()
-                # The leader watches this connection for the agent's death. It becomes the line.
-                through = self._line.controllers
-                await self._call("POST", "/v1/agents", self._registration, through=through)
+                await self._line.register(self._registration, self._ticket, CALL_TIMEOUT_S)
             except TimeweaveError as error:
                 await self._pause(error)
             else:
                 break
         self._tasks["waiting"].cancel()
+        self._has_joined = True
         if self._cluster and not self._cluster.address_base:
             topology = fabric.topology
             check_neighbour_table(self._registration.address, len(topology.hosts), topology.address)
@@ -128,7 +131,15 @@ class Errands:
     def start(self, node: Node) -> None:
         self.node = node
         self._keep_running("heartbeat", self._beat)
+        self._keep_running("second connection", self._connect_ahead)
         self._keep_running("stalls", self._watch_for_stalls)
+
+    async def _connect_ahead(self) -> None:
+        """Or all of a job's agents would shake hands at once, as they fetch their first slices."""
+        hosts = len(self.node.site.fabric.topology.hosts)
+        await asyncio.sleep(hosts * SPREAD_S_A_HOST * random.uniform(1, 3))
+        with contextlib.suppress(TimeweaveError):
+            await self._call("GET", "/v1/health")
 
     async def take_leave(self) -> None:
         """Tell the leader, or it would take this agent's end for a death."""
@@ -224,7 +235,8 @@ class Errands:
         """A survey may write the topology that this host is waiting to be in."""
         while True:
             await asyncio.sleep(2 * RETRY_S)
-            self._survey()
+            if not self._controllers.is_crowded:
+                self._survey()
 
     def _survey(self) -> None:
         self._keep_running("survey", self.surveyor.serve)
@@ -239,26 +251,30 @@ class Errands:
             self._tasks[name] = asyncio.create_task(_despite_shortage(errand))
             self._tasks[name].add_done_callback(forget)
 
-    async def _call(self, *request: Any, through: Controllers | None = None, **options: Any) -> Any:
-        controllers = through or self._controllers
-        return await crew.run(
-            partial(controllers.call, *request, timeout_s=CALL_TIMEOUT_S, **options)
-        )
+    async def _call(self, *request: Any, **options: Any) -> Any:
+        call = partial(self._controllers.call, *request, timeout_s=CALL_TIMEOUT_S, **options)
+        return await crew.run(call)
 
     async def _pause(self, error: TimeweaveError) -> None:
-        log.warning("controllers", extra={"error": str(error)})
+        if (said := (str(error), time.monotonic() // CALL_TIMEOUT_S)) != self._said:
+            log.warning("controllers", extra={"error": said[0]})
+            self._said = said
         await asyncio.sleep(RETRY_S)
 
     async def _load_cluster(self) -> Cluster:
         """The topology is fetched only if it has changed, which it may do again meanwhile."""
         held = self._cluster
-        path = "/v1/cluster?outline" + "&starting" * (held is None)
         while True:
-            cluster: Cluster = await self._call("GET", path, into=Cluster)
+            described = await self._line.describe(not self._has_joined, CALL_TIMEOUT_S)
+            cluster = msgspec.json.decode(decompressed(described.outline), type=Cluster)
+            self._ticket = described.ticket
             if held and held.file == cluster.file:
                 cluster.topology = held.topology
                 return cluster
-            if text := await self._call("GET", f"/v1/topologies/{cluster.file}", into=bytes):
+            text = described.topology and decompressed(described.topology)
+            if text := text or await self._call(
+                "GET", f"/v1/topologies/{cluster.file}", into=bytes
+            ):
                 cluster.topology = msgspec.Raw(text)
                 return cluster
 

@@ -24,6 +24,7 @@ import msgspec
 from timeweave.agent.threads import crew
 from timeweave.agent.wire import Wire
 from timeweave.errors import TimeweaveError
+from timeweave.remote.changes import TRY_HEADER, Lane
 from timeweave.remote.connection import (
     MAX_PAUSE_S,
     MAX_SILENCE_S,
@@ -35,7 +36,8 @@ from timeweave.remote.connection import (
     refusal_of,
     reset_at_close,
 )
-from timeweave.remote.line import OK, Frame, Kind
+from timeweave.remote.line import OK, Description, Frame, Kind, Register
+from timeweave.remote.messages import Registration
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 DIAL_S = 30.0  # for one search, in which its patience with each controller grows
@@ -89,6 +91,14 @@ class Line:
         if status == OK:
             return msgspec.msgpack.decode(answer, type=into)
         raise error_of(status, answer)
+
+    async def describe(self, is_starting: bool, timeout_s: float) -> Description:
+        return await self.call(Kind.CLUSTER, is_starting, Description, timeout_s)
+
+    async def register(self, agent: Registration, ticket: str, timeout_s: float) -> None:
+        """The leader then watches this line for the agent's death."""
+        attempt = Lane(number=1).header(ticket, timeout_s)[TRY_HEADER]
+        await self.call(Kind.REGISTER, Register(agent, attempt), object, timeout_s)
 
     async def until_next_heartbeat(self) -> None:
         """A new line needs one at once, since the leader may have seen the last line close.

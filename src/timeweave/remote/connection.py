@@ -140,7 +140,8 @@ class Controllers:
         self._state, self._outside = state, outside
         self._by_socket = outside and state.sockets
         self._name = LONE_RANK if lone_rank else CALLER
-        self._preferred = [0]  # these three are shared with its siblings
+        self._preferred = [0]  # these four are shared with its siblings
+        self._crowded_s = [-MAX_RETRY_S]  # when it was last turned away
         self._not_before_s = [0.0] * len(state.controllers)
         self._tls: list[ssl.SSLContext | None] = [None]
         if state.tls and not lone_rank:  # most ranks never need one
@@ -222,6 +223,11 @@ class Controllers:
             with contextlib.suppress(TimeweaveError):
                 self.call("GET", "/v1/health", into=bytes, timeout_s=timeout_s, only=index)
 
+    @property
+    def is_crowded(self) -> bool:
+        """Whether a controller has lately had too many callers to let this one in."""
+        return time.monotonic() < self._crowded_s[0] + MAX_RETRY_S
+
     def unanswered(self, timeout_s: float, problems: Mapping[int, str]) -> Unavailable:
         causes = "; ".join(f"{self._state.controllers[i]}: {why}" for i, why in problems.items())
         return Unavailable(f"no controller answered within {timeout_s:.3g} s ({causes})")
@@ -260,7 +266,7 @@ class Controllers:
                 try:
                     response, data = self._try(index, request, silence_s, deadline)
                 except _TurnedAway as refusal:
-                    problems[index] = CROWDED
+                    problems[index], self._crowded_s[0] = CROWDED, time.monotonic()
                     self._stay_away(index, refusal.args[0])
                     continue
                 except ssl.SSLCertVerificationError as error:

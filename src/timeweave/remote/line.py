@@ -14,6 +14,7 @@ from typing import NamedTuple
 import msgspec
 
 from timeweave.errors import InputError
+from timeweave.remote.messages import Registration
 
 LINE_PATH = "/v1/agents/line"
 MAX_FRAME_BYTES = 16 << 20
@@ -31,6 +32,8 @@ class Kind(IntEnum):
     JOINS = 3  # Joins, answered by Replies
     ASK = 4  # Ask, from a rank to its agent, answered by the status and body of its Reply
     GRANTS = 5  # grants.Holding, answered by HoldingAnswer
+    CLUSTER = 6  # whether the agent is starting, answered by Description
+    REGISTER = 7  # Register, answered by None
 
 
 class Frame(NamedTuple):
@@ -49,6 +52,17 @@ class Ask(msgspec.Struct, array_like=True):
     secret: str
     request: bytes  # a Join, as JSON
     timeout_s: float
+
+
+class Description(msgspec.Struct, array_like=True):
+    outline: bytes  # a Cluster less its topology, as compressed JSON
+    topology: bytes = b""  # likewise. These two are only for an agent that is starting
+    ticket: str = ""
+
+
+class Register(msgspec.Struct, array_like=True):
+    agent: Registration
+    attempt: str  # as in `changes.TRY_HEADER`
 
 
 class Joins(msgspec.Struct, array_like=True):

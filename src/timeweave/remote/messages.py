@@ -30,7 +30,7 @@ def shape_of(hosts: Sequence[str], ranks: Sequence[int]) -> str:
 
 
 class Registration(msgspec.Struct, frozen=True):
-    """POST /v1/agents: sent when an agent starts, and then inside each heartbeat."""
+    """Sent when an agent starts, and then inside each heartbeat."""
 
     host: str
     incarnation: int

@@ -19,6 +19,7 @@ from typing import NamedTuple
 
 from timeweave.agent.sockets import accept_forever
 from timeweave.control.api import metrics
+from timeweave.control.api.tls import Handshakes
 from timeweave.remote.connection import (
     CALLER,
     CROWDED,
@@ -32,6 +33,7 @@ from timeweave.remote.release import PROTOCOL, PROTOCOL_HEADER
 
 BACKLOG = 8192  # every agent connects at once after a failover
 HANDSHAKES_A_TURN = 16  # at most. Each takes 0.5 to 4 ms, by the curve that OpenSSL prefers
+FULL_REST_S = 0.002  # between turns, while the threads that shake hands have enough to do
 BUSY_TURN_S = 0.06  # after a longer one, the next has half as many
 BEHIND_CALLERS = 16  # so many waiting leave no room for a lone rank
 LONG_TURN_S = 0.1  # of the loop. A commit takes some ten turns, and must not miss its time
@@ -69,7 +71,8 @@ class _Waiting(NamedTuple):
 
 class Admission:
     def __init__(self, serve: Callable[[], asyncio.Protocol], tls: ssl.SSLContext | None) -> None:
-        self._serve, self._tls, self._loop = serve, tls, asyncio.get_running_loop()
+        self._serve, self._loop = serve, asyncio.get_running_loop()
+        self._tls = Handshakes(tls) if tls else None
         self._listeners: list[socket.socket] = []
         self._waiting: deque[_Waiting] = deque()
         self._admitted = 0
@@ -99,6 +102,8 @@ class Admission:
             self._waiting.pop().sock.close()
         for task in self._handshakes:
             task.cancel()
+        if self._tls:
+            self._tls.close()
 
     def _queue(self, sock: socket.socket) -> None:
         self._waiting.append(_Waiting(sock, time.monotonic(), self._admitted))
@@ -108,6 +113,8 @@ class Admission:
     def _take_turn(self) -> None:
         """Lone ranks give way while many others are waiting."""
         waiting, room, overdue_s = self._waiting, self._next_room(), time.monotonic() - MAX_WAIT_S
+        room = min(room, self._tls.room) if self._tls else room
+        rest_s = FULL_REST_S * (room <= 0)
         self._lone_ranks = list(filter(_is_connected, self._lone_ranks))
         while waiting and (room > 0 or waiting[0].since_s < overdue_s):
             sock, since_s, admitted = waiting.popleft()
@@ -125,7 +132,7 @@ class Admission:
                 task.add_done_callback(self._handshakes.discard)
                 if caller == LONE_RANK:
                     self._lone_ranks.append(task)
-        self._turn = self._loop.call_soon(self._take_turn) if waiting else None
+        self._turn = self._loop.call_later(rest_s, self._take_turn) if waiting else None
 
     def _next_room(self) -> int:
         """On a slow or shared core, long turns would fail its own probes, and cost the lead."""
@@ -149,7 +156,9 @@ class Admission:
 
     async def _shake_hands(self, sock: socket.socket) -> asyncio.BaseTransport | None:
         try:
-            return (await self._loop.connect_accepted_socket(self._serve, sock, ssl=self._tls))[0]
+            if self._tls:
+                return await self._tls.accept(self._serve, sock)
+            return (await self._loop.connect_accepted_socket(self._serve, sock))[0]
         except OSError:
             return None
 

@@ -3,18 +3,19 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from functools import lru_cache
 
 import zstandard
 
 from timeweave.control.groups.membership.requests import read_join
 from timeweave.control.leader import Leader
+from timeweave.control.state.changes import Change
 from timeweave.errors import TimeweaveError
 from timeweave.remote.connection import refusal_of
 from timeweave.remote.credentials import grant_in, named_in
 from timeweave.remote.grants import Holding, HoldingAnswer
-from timeweave.remote.line import OK, Joins, Replies, Reply
+from timeweave.remote.line import MAX_FRAME_BYTES, OK, Description, Joins, Register, Replies, Reply
 from timeweave.remote.messages import Registration
 from timeweave.remote.telemetry import Heartbeat, HeartbeatAnswer
 
@@ -28,6 +29,35 @@ def watch(
     deaths, line = leader.rendezvous.deaths, (agent.host, agent.incarnation, connection)
     if deaths.hear_agent(*line, stopping):
         connection.add_done_callback(lambda _: deaths.note_closed(*line))
+
+
+async def describe(leader: Leader, is_starting: bool) -> Description:
+    described = Description((await leader.descriptions.outline(is_starting)).data)
+    if is_starting:
+        topology = leader.descriptions.topology(leader.cluster.file).data
+        described.topology = topology if len(topology) < MAX_FRAME_BYTES // 2 else b""
+        described.ticket = leader.changes.ticket()
+    await leader.catalog.settle()
+    return described
+
+
+def register(
+    leader: Leader, connection: asyncio.Task, agent: Registration, change: Change
+) -> dict[str, int]:
+    def apply() -> dict[str, int]:
+        watch(leader, connection, agent)
+        leader.cluster.register(agent)
+        leader.planning.poke()
+        return {"revision": leader.cluster.settings.revision}
+
+    return change.once(f"the agent of {agent.host!r}", apply)
+
+
+async def hear_register(
+    leader: Leader, connection: asyncio.Task, request: Register, has_hung_up: Callable[[], bool]
+) -> None:
+    register(leader, connection, request.agent, leader.changes.begin(request.attempt, has_hung_up))
+    await leader.catalog.settle()
 
 
 def hear_heartbeat(

@@ -12,7 +12,7 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
-from timeweave.control.api.agents import hear_heartbeat, watch
+from timeweave.control.api.agents import hear_heartbeat, register
 from timeweave.control.api.why import explain
 from timeweave.control.groups.metrics.telemetry import MAX_UPLOAD_BYTES
 from timeweave.control.leader import Leader
@@ -110,15 +110,9 @@ async def get_ticket(leader: Leader, request: web.Request) -> object:
 
 @endpoint("POST", "/v1/agents")
 async def register_agent(leader: Leader, request: web.Request) -> object:
+    """From an agent of an earlier release, during an upgrade."""
     agent = await _body(request, messages.Registration)
-
-    def register() -> object:
-        watch(leader, request.task, agent)
-        leader.cluster.register(agent)
-        leader.planning.poke()
-        return {"revision": leader.cluster.settings.revision}
-
-    return CHANGE.get().once(f"the agent of {agent.host!r}", register)
+    return register(leader, request.task, agent, CHANGE.get())
 
 
 @endpoint("POST", "/v1/agents/heartbeat", settles=False)
