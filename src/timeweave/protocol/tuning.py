@@ -161,6 +161,11 @@ READMITTED = 1 / 8  # of its rate, for a port that was silent and then answers l
 SWITCH_CABLES = 2  # dead ones, from which a switch may be dead itself: one is only a cut
 SWITCH_ROUNDS = 2  # if it was offered frames in so many and passed none; a step's first has none
 
+# Flapping cables
+FLAP_S = 5.0  # a longer life between two deaths gains more than a death costs
+FLAP_LIVES, LEAST_STEADY_S = 2, 2.0  # it must then work for so many such lives, and for so long
+MISSED_ECHOES = 3  # in a row, which show a break; a full queue loses fewer
+
 # Draining
 KEPT_QUEUES = 2  # times a late frame's wait; chance alone makes queues of that
 DRAIN_ROUNDS = 2  # a longer queue is drained over so many

@@ -48,7 +48,7 @@ class Beliefs:
         moved = _differ(factors, self._anchor)
         self._anchor[moved] = factors[moved]
         self._steady_s = (self._steady_s + took_s * (~links.unsettled | (self.told == 0))) * ~moved
-        was_slow = links.dead & links.crawled
+        was_slow = links.dead & links.crawled & ~links.aside
         was_slow |= opposite(was_slow)  # its answers wait in that queue
         usual_s = np.maximum(tuning.LASTING_FRAMES * links.frame_s, tuning.LASTING_S).clip(0, 2)
         dead_s = np.minimum(usual_s, tuning.DEAD_S) + tuning.LATEST * links.longest_queue_s

@@ -13,6 +13,7 @@ from timeweave.model.routes import Route
 from timeweave.protocol import tuning
 from timeweave.protocol.advice import Echo, Message
 from timeweave.protocol.coordinate.bundles import Bundles
+from timeweave.protocol.coordinate.flaps import Flaps
 from timeweave.protocol.coordinate.holes import Holes
 from timeweave.protocol.fabric import Fabric, Way, both_ways, penalty
 from timeweave.protocol.world import World
@@ -43,10 +44,12 @@ class Echoes:
         self._echoed_s, self._random = -inf, Random(me)
         self._is_hashed, self._holes = bundles.is_hashed, Holes(self._hashed_way)
         self._hosts: set[int] = set()
+        self._flaps = Flaps(len(self._first))
 
     def send(self, hosts: set[int], unproven: np.ndarray) -> None:
         """Also across these links, which are back, but have had only late ones."""
         links = self._links
+        links.set_aside(self._flaps.review(links.dead, links.has_stand_in, self._world.now()))
         slow = self._is_hashed & ~links.dead & (links.rate < tuning.TIGHT * links.nominal)
         self._hosts, wiring = hosts, self._fabric.topology.wiring
         for way, *names in self._holes.due(np.flatnonzero(slow).tolist(), self._world.now()):
@@ -58,7 +61,9 @@ class Echoes:
             for link in self._random.sample(doubted, min(len(doubted), MOST_ECHOES)):
                 if self._fabric.effort.used_up:
                     break
-                if not self._echo(int(self._first[link]), hosts, both_ways([dead])):
+                if self._echo(int(self._first[link]), hosts, both_ways([dead])):
+                    self._flaps.note_sent(link)
+                else:
                     links.unproven[link] = False
 
     def hear(self, echo: Echo, arrived_s: float) -> None:
@@ -67,7 +72,9 @@ class Echoes:
             if (healed := self._holes.hear(*_HOLE.unpack(echo.padding))) is not None:
                 self._links.restore(healed)
             return
-        self._links.revive(link := int(self._place[echo.link]))
+        if not self._flaps.is_steady(link := int(self._place[echo.link]), arrived_s):
+            return
+        self._links.revive(link)
         if len(echo.padding) < _DUE.size or arrived_s <= _DUE.unpack_from(echo.padding)[0]:
             self._links.unproven[link] = False
 

@@ -44,6 +44,7 @@ class Links:
         self.rate = nominal.copy()  # of a dead link, what it will have if it comes back
         self._floors, self.slump = Floors(count), Slump(nominal)
         self.dead = np.zeros(count, bool)
+        self.aside = np.zeros(count, bool)  # it flaps, so only steady echoes bring it back
         self.unproven = np.zeros(count, bool)  # no echo has crossed it in time since it was dead
         self._late_rounds = np.zeros(count, np.int64)  # in a row, of those in which it delivered
         self._crawled_s = np.full(count, np.inf)  # of its life, since it last showed itself slow
@@ -166,6 +167,14 @@ class Links:
         self._throughput.clear()
         self._busy_rounds[:] = self._silent_s[:] = self._held_out[:] = 0
         self.drain[:] = self._jammed[:] = 0
+
+    @property
+    def has_stand_in(self) -> np.ndarray:
+        return self._parallels.others(1.0 * ~self.dead) > 0
+
+    def set_aside(self, links: np.ndarray) -> None:
+        self.aside = links
+        self.dead |= links
 
     def revive(self, link: int) -> None:
         if self.dead[link]:
@@ -463,7 +472,7 @@ class Links:
         fallen = links[falls]
         self._throughput.rounds[fallen] = worst[0][falls] * self._deep[fallen]
         # One frame may only have been long in a queue, and must not bring all the others back.
-        self.dead[links[falls | ~blame.busy[links]]] = False
+        self.dead[links[(falls | ~blame.busy[links]) & ~self.aside[links]]] = False
         return self.probes.judge(links, offered, 1 / sent_s, most)
 
     def _has_stragglers(self, seen: Evidence) -> np.ndarray:

@@ -91,12 +91,13 @@ class Paths:
                 self.ends.consider(path)
         return number
 
-    def drop_lanes(self, switches: Collection[int]) -> None:
-        """These are back, but TCP would go on backing off on the connections through them."""
-        ways_in = {link for switch in switches for link in self.fabric.table.links_in[switch]}
-        for path, lane in zip(self.paths, self.lanes, strict=True) if ways_in else ():
-            if not ways_in.isdisjoint(path) and not self.fabric.describe(path).relays:
-                self.net.pump.reset(lane)
+    def drop_lanes(self, links: set[int]) -> None:
+        """These are back, but TCP would go on backing off on the connections across them."""
+        pump = self.net.pump
+        for path, lane in zip(self.paths, self.lanes, strict=True) if links else ():
+            crosses = not links.isdisjoint(path) and not self.fabric.describe(path).relays
+            if crosses and pump.silent_s(lane) > tuning.POLICY.prod_until_s:
+                pump.reset(lane)
 
     def drop_lanes_to(self, host: str) -> None:
         node = self.fabric.topology.index.get(host)
