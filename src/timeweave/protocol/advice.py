@@ -113,6 +113,7 @@ class Report(msgspec.Struct, array_like=True, tag=16):
     frames: Frames
     blind_share: float = 0.0  # of its lanes on which switches hash, those whose route is not known
     strays: bool = False  # where switches hash: it has given up on its first coordinator
+    is_urgent: bool = False  # a step has begun or a frame is far overdue, which ends a quiet round
 
 
 class Deal(IntEnum):
@@ -151,6 +152,8 @@ class Advice(msgspec.Struct, array_like=True, tag=17):
     gatherer: int = -1  # the host to report through, if any
     gathered: bool = False  # it has come through one
     squeezed: bytes = b""  # in place of `slow`, `watched` and `use`, where those are long
+    alert_s: float = 0.0  # in a quiet round, how often hosts must look for trouble by themselves
+    hurry: bool = False  # a quiet round has been cut short, so all report now
 
 
 class Gathered(msgspec.Struct, array_like=True, tag=40):

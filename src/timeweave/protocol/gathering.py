@@ -142,7 +142,7 @@ class Gatherer:
         self._awaited, self._heard = self._heard - waiting, waiting
 
     def _heed(self, advice: Advice) -> None:
-        wanted, self._round_s = self._reporters.wanted, advice.round_s
+        wanted, self._round_s = self._reporters.wanted, advice.alert_s or advice.round_s
         wanted.bundled, self._round = advice.bundled, advice.round
         wanted.watched = advice.watched if len(self._fabric.rate) > tuning.WHOLE_LINKS else None
 

@@ -102,6 +102,7 @@ OUTRANKED_PACE, OUTRANKED_WINDOWS = 0.96, 0.25  # of the usual meanwhile, so tha
 
 # Rounds
 MIN_ROUND_S = 0.01  # Python's timers and threads are late by a tenth of this
+LONGEST_ROUND_S = 1.0  # well within SILENT_S, after which a host gives its coordinator up
 REPORTS_PER_S = 1800  # a tenth of the coordinator's processor
 MOST_REPORTS_PER_S, STEP_ROUNDS = 6000, 10  # where a step would otherwise have fewer rounds
 REPORTS_ROOM = 0.25  # of what steps leave free of the coordinator's ports
@@ -112,6 +113,12 @@ QUIET_ROUNDS = 3  # a host that has not reported for so many gets no advice
 REPORT_WAITS = 2  # and for so many times the longest wait of a report
 QUORUM = 0.9  # of a group's hosts, that must have told their loads before it gets a speed
 SPLIT = 0.8  # and that must go on telling, for its links to be measured
+# A *quiet* round follows one that changed nothing. Any host that meets trouble cuts it short.
+QUIET_HOSTS = 48  # fewer hosts' reports together take under a core
+QUIET_TIMES = 6  # as long as a usual round, at most
+QUIET_SPEED = 0.03  # a step's speed wavers by less while its queues are steady
+ALARM_TRIPS = 1.3  # trouble is a frame that takes so many times the longest recent trip,
+ALARM_ROUNDS = 0.5  # and this much of a usual round, by which a full link's queue may grow
 MOST_COUNTS = 128  # links in one report
 
 # Blame

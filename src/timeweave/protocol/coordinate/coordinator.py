@@ -13,6 +13,7 @@ from math import inf
 from random import Random
 
 import numpy as np
+from msgspec.structs import replace
 
 from timeweave.protocol import tuning
 from timeweave.protocol.advice import (
@@ -32,10 +33,11 @@ from timeweave.protocol.coordinate import rounds
 from timeweave.protocol.coordinate.beliefs import Beliefs
 from timeweave.protocol.coordinate.blame import Samples
 from timeweave.protocol.coordinate.bundles import Bundles
-from timeweave.protocol.coordinate.digests import HEARD, Digest, squeezed, unwrap
+from timeweave.protocol.coordinate.digests import HEARD, PACE, Digest, squeezed, unwrap
 from timeweave.protocol.coordinate.echoes import Echoes
 from timeweave.protocol.coordinate.evidence import Evidence
 from timeweave.protocol.coordinate.gatherers import Gatherers, Source
+from timeweave.protocol.coordinate.quiet import Quiet
 from timeweave.protocol.coordinate.reporters import Reporters
 from timeweave.protocol.coordinate.roll import News, Roll
 from timeweave.protocol.coordinate.throughput import Counts
@@ -76,6 +78,7 @@ class Coordinator:
         self._opening: set[int] = set()  # flows of whose step some hosts have yet to tell
         self._round = Random(world.now()).getrandbits(16)
         self.round_s, self._turned_s, self._due_s = tuning.MIN_ROUND_S, -inf, inf
+        self._quiet, self._hurry = Quiet(), _nothing
         self._queue_s = 0.0  # in which a report may wait
         self._busy_s = deque([0.0] * 3, 3)  # its own time in this round, and in the last two
         self._adopted: Seed | None = None  # in this round
@@ -140,16 +143,20 @@ class Coordinator:
                 if len(hosts) == doing.hosts and self._traffic.would_pass(doing):
                     self._turn_at(self._turned_s + tuning.LATE_ROUNDS * self.round_s)
             (self._opening.add if len(hosts) < doing.hosts else self._opening.discard)(doing.flow)
-        self._hear([report.host], report.round_trip_s)
+        self._hear([report.host], report.round_trip_s, report.is_urgent)
 
     def _note_digest(self, digest: Digest, arrived_s: float) -> None:
         if digest.bundled > self._bundles.blind:
             digest.seats = digest.loads = digest.moves = digest.moved = digest.counts = b""
         if source := self._gatherers.note(digest, arrived_s, self.round_s):
             self._fresh.append(source)
-            self._hear(np.frombuffer(digest.hosts, HEARD)["host"].tolist(), 2 * digest.flight_s)
+            heard = np.frombuffer(digest.hosts, HEARD)
+            self._hear(heard["host"].tolist(), 2 * digest.flight_s, any(heard["is_urgent"]))
 
-    def _hear(self, hosts: list[int], round_trip_s: float) -> None:
+    def _hear(self, hosts: list[int], round_trip_s: float, is_urgent: bool) -> None:
+        if is_urgent:
+            hurry, self._hurry = self._hurry, _nothing
+            hurry()
         self._heard.update(hosts)
         self._awaited.difference_update(hosts)
         now = self._world.now()
@@ -182,7 +189,7 @@ class Coordinator:
         self._busy_s[0] += self._world.now() - began_s
 
     def _end_round(self) -> Iterator[None]:
-        now, self._due_s = self._world.now(), inf
+        now, self._due_s, self._hurry = self._world.now(), inf, _nothing
         took_s, self._turned_s = min(now - self._turned_s, 2 * self.round_s), now
         if not (news := self._take_news(now)):
             self._rest(now, took_s)
@@ -214,10 +221,11 @@ class Coordinator:
             yield from self.links.learn(evidence, self.round_s)
             self._tell_controllers(took_s)
             self._echoes.send(set(news.hosts.tolist()), self._beliefs.unproven)
-        self.round_s = self._choose_round_s(news, stall_s)
+        last_s, self.round_s = self.round_s, (usual_s := self._choose_round_s(news, stall_s))
         # Reports wait in the same queues as frames.
         waited_s = float(heard["waited_s"].max())
         since_s = now - tuning.QUIET_ROUNDS * self.round_s - tuning.REPORT_WAITS * waited_s
+        since_s -= last_s * self._quiet.was_quiet
         if len(news.hosts) > rounds.GATHER_FROM:  # and a crowd's wait to be read
             since_s = min(since_s, float(roll.sent_s[news.hosts].min()) - tuning.JITTER_S)
         advised = roll.heard_s > since_s
@@ -238,7 +246,7 @@ class Coordinator:
         self._awaited = set((going_on if len(going_on) else news.hosts).tolist()) - self._heard
         self._sending = len(news.hosts)
         self._due_s = inf  # a report that came between two parts must not hasten the next round
-        self._turn_at(now + (1 + tuning.LATE_ROUNDS) * self.round_s + self._queue_s)
+        self._turn_at(now + self.round_s + tuning.LATE_ROUNDS * usual_s + self._queue_s)
 
     def _take_news(self, now: float) -> News | None:
         sources, self._fresh, self._heard = self._fresh + self._digested, [], set()
@@ -393,7 +401,7 @@ class Coordinator:
                 tuning.ROUND_FRAMES * frame_s * (tuning.BUNDLE_ROUNDS if hashes_bind else 1),
                 4 * stall_s,
             ),
-            1.0,
+            tuning.LONGEST_ROUND_S,
         )
 
     def _room_for_reports(self) -> float:
@@ -439,12 +447,37 @@ class Coordinator:
             paces["deal"] = Deal.AS_IT_IS
         hosts, dealing = int(advised.sum()), bool((paces["deal"] == Deal.BY_USE).any())
         advice = self._common_advice(hosts, dealing, now)
+        if times := self._quiet.times(hosts, links, traffic.flows, self.round_s) * (not frozen):
+            advice.alert_s, self.round_s = self.round_s, times * self.round_s
+            advice.round_s = self.round_s
         if hosts > rounds.GATHER_FROM or advice.bundled:
             advice = squeezed(advice, len(self.fabric.rate))
         sampled = self._direct.wanted.sampled = min(rounds.MOST_SAMPLES / (SAMPLES * hosts), 1)
         common = Bulletin(advice.wiring, advice, b"", b"", b"", now - since_s, sampled)
         gatherer, seats = np.where(advised, self._roll.gatherer, -1), traffic.seats_of(paced)
+        if advice.alert_s:
+            self._hurry = partial(self._cut_short, common, gatherer)
         yield
+        yield from self._publish(common, gatherer, paces, seats, heard, lacking)
+
+    def _cut_short(self, last: Bulletin, gatherer: np.ndarray) -> None:
+        """Asks all hosts for their reports now, in place of the end of a quiet round."""
+        now, round_s, none = self._world.now(), last.advice.alert_s, np.zeros(0, np.int64)
+        advice = replace(last.advice, round_s=round_s, at_s=now, alert_s=0.0, hurry=True)
+        common = replace(last, advice=advice, quiet_s=last.quiet_s + now - last.advice.at_s)
+        deque(self._publish(common, gatherer, np.zeros(0, PACE), (none, none), none, none), 0)
+        self._quiet.interrupt()
+        self._turn_at(now + tuning.LATE_ROUNDS * round_s + self._queue_s)
+
+    def _publish(
+        self,
+        common: Bulletin,
+        gatherer: np.ndarray,
+        paces: np.ndarray,
+        seats: tuple[np.ndarray, np.ndarray],
+        heard: np.ndarray,
+        lacking: np.ndarray,
+    ) -> Iterator[None]:
         own = None
         for way, it in self._gatherers.bulletins(common, gatherer, paces, seats, heard, lacking):
             own = it if way is None else own
@@ -490,6 +523,10 @@ class Coordinator:
         # In coarse steps, so that hosts seldom see a change.
         left = 2 ** (np.round(4 * np.log2(factors[slow].clip(1e-9))) / 4) * (factors[slow] > 0)
         return dict(zip(slow.tolist(), left.round(4).tolist(), strict=True))
+
+
+def _nothing() -> None:
+    pass
 
 
 def _doubt_silences(counts: Counts, samples: Samples) -> None:

@@ -35,6 +35,7 @@ HEARD = np.dtype(
         ("counted", "u1"),
         ("lossy", "?"),
         ("strays", "?"),
+        ("is_urgent", "?"),
     ]
 )
 SEAT = np.dtype(  # as a `Doing`
