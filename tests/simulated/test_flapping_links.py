@@ -29,8 +29,8 @@ def test_it_is_set_aside_and_used_again_once_steady(down_s, up_s):
     flapping_s, dead_s = (mean(s.time_s for s in it[SETTLED:HEALED]) for it in (steps, dead))
     assert flapping_s < 1.05 * dead_s
     assert all(step.reported == dead[HEALED - 1].reported for step in steps[SETTLED:HEALED])
-    slow_s = sum(step.time_s for step in steps[HEALED:] if step.ratio > 1.15)
-    assert slow_s < 5 and not steps[-1].reported
+    unused_s = sum(step.time_s for step in steps[HEALED:] if step.time_s > 0.9 * dead_s)
+    assert unused_s < 4 and not steps[-1].reported
 
 
 def test_a_hosts_only_cable_is_used_whenever_it_works():

@@ -113,6 +113,7 @@ class Report(msgspec.Struct, array_like=True, tag=16):
     frames: Frames
     blind_share: float = 0.0  # of its lanes on which switches hash, those whose route is not known
     strays: bool = False  # where switches hash: it has given up on its first coordinator
+    sprays: bool = False  # its frames travel as datagrams, which find their own ways and windows
     is_urgent: bool = False  # a step has begun or a frame is far overdue, which ends a quiet round
 
 

@@ -78,6 +78,7 @@ class Coordinator:
         self._opening: set[int] = set()  # flows of whose step some hosts have yet to tell
         self._round = Random(world.now()).getrandbits(16)
         self.round_s, self._turned_s, self._due_s = tuning.MIN_ROUND_S, -inf, inf
+        self._sprays = False  # most hosts do
         self._quiet, self._hurry = Quiet(), _nothing
         self._queue_s = 0.0  # in which a report may wait
         self._busy_s = deque([0.0] * 3, 3)  # its own time in this round, and in the last two
@@ -213,7 +214,8 @@ class Coordinator:
             self._forget_flows()
             starved = True
         self.links.slump.pass_round(took_s)
-        if starved:
+        self._sprays = 2 * np.count_nonzero(heard["sprays"]) > len(heard)
+        if starved or self._sprays:
             self.links.rest()
         else:
             evidence = self._evidence(news, self._counts(news, now), now, took_s)
@@ -443,7 +445,7 @@ class Coordinator:
         yield
         self._offered = traffic.set_speeds(paced, links, allowance)
         paces = traffic.paces(paced, links, self._round)
-        if frozen:
+        if frozen or self._sprays:
             paces["deal"] = Deal.AS_IT_IS
         hosts, dealing = int(advised.sum()), bool((paces["deal"] == Deal.BY_USE).any())
         advice = self._common_advice(hosts, dealing, now)

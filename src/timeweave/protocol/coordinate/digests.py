@@ -35,6 +35,7 @@ HEARD = np.dtype(
         ("counted", "u1"),
         ("lossy", "?"),
         ("strays", "?"),
+        ("sprays", "?"),
         ("is_urgent", "?"),
     ]
 )

@@ -188,7 +188,8 @@ class Reporters:
                     left_s = max(left_s, (1 - doing.position) / max(doing.speed, 1 / LONGEST_S))
             times_s = now - sent_s, host.heard_s - sent_s, report.round_trip_s, report.stall_s
             state = left_s, frames.noise_s, frames.waiting_bytes, report.blind_share
-            flags = min(frames.counted, most), frames.lossy, report.strays, report.is_urgent
+            flags: tuple[int, ...] = min(frames.counted, most), frames.lossy
+            flags += report.strays, report.sprays, report.is_urgent
             rows.append((report.host, *times_s, *state, min(host.lost, MOST_LOST), *flags))
         return np.array(rows, HEARD).tobytes()
 
