@@ -99,6 +99,11 @@ class Suspects:
             if not strikes.shared.isdisjoint(dead_switches):
                 del self._struck[link]
 
+    def pardon(self, links: Collection[int]) -> None:
+        """The coordinator had these for dead too, and has seen them come back."""
+        for link in links:
+            self._struck.pop(link, None)
+
     def suspend_repairs(self, hosts: Collection[int], now: float) -> None:
         """Frames to these go unanswered on any path, which says nothing of its links."""
         self._struck = {

@@ -449,7 +449,7 @@ class Coordinator:
             paces["deal"] = Deal.AS_IT_IS
         hosts, dealing = int(advised.sum()), bool((paces["deal"] == Deal.BY_USE).any())
         advice = self._common_advice(hosts, dealing, now)
-        if times := self._quiet.times(hosts, links, traffic.flows, self.round_s) * (not frozen):
+        if times := self._quiet.times(hosts, links, traffic, self.round_s) * (not frozen):
             advice.alert_s, self.round_s = self.round_s, times * self.round_s
             advice.round_s = self.round_s
         if hosts > rounds.GATHER_FROM or advice.bundled:

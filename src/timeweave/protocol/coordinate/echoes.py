@@ -62,7 +62,7 @@ class Echoes:
                 if self._fabric.effort.used_up:
                     break
                 if self._echo(int(self._first[link]), hosts, both_ways([dead])):
-                    self._flaps.note_sent(link)
+                    self._flaps.note_sent(link, self._world.now())
                 else:
                     links.unproven[link] = False
 

@@ -27,18 +27,20 @@ class Flaps:
         is_dead, is_needed = dead[::2] | dead[1::2], ~(dispensable[::2] & dispensable[1::2])
         died, was_dead, self._was_dead = is_dead & ~self._was_dead, self._was_dead, is_dead
         lived_s = now - self._steady_s[died]
-        hold_s = np.maximum(tuning.FLAP_LIVES * lived_s, tuning.LEAST_STEADY_S)
-        self._hold_s[died] = np.where(lived_s < tuning.FLAP_S, hold_s, 0)
+        self._hold_s[died] = np.where(lived_s < tuning.FLAP_S, _hold_s(lived_s), 0)
         self._steady_s[died] = np.inf
         self._steady_s[was_dead & ~is_dead] = self._steady_s[was_dead & ~is_dead].clip(max=now)
         # All of a paused host's ports die together, which says nothing of its cables.
         self._hold_s[is_dead & is_needed], self._steady_s[is_dead & is_needed] = 0, -np.inf
         return (is_dead & (self._hold_s > 0)).repeat(2)
 
-    def note_sent(self, link: int) -> None:
+    def note_sent(self, link: int, now: float) -> None:
+        cable = link // 2
         self._unanswered[link] += 1
-        if self._unanswered[link] > tuning.MISSED_ECHOES and self._steady_s[link // 2] > -np.inf:
-            self._steady_s[link // 2] = np.inf
+        is_waiting = self._hold_s[cable] and self._steady_s[cable] < np.inf
+        if is_waiting and self._unanswered[link] > tuning.MISSED_ECHOES:
+            self._hold_s[cable] = _hold_s(min(now - self._steady_s[cable], tuning.FLAP_S))
+            self._steady_s[cable] = np.inf
 
     def is_steady(self, link: int, now: float) -> bool:
         """An echo has crossed this link. Returns whether the link may be used again."""
@@ -47,3 +49,7 @@ class Flaps:
         if now >= self._steady_s[cable] + self._hold_s[cable]:
             self._hold_s[cable] = 0
         return not self._hold_s[cable]
+
+
+def _hold_s(lived_s: np.ndarray | float) -> np.ndarray:
+    return np.maximum(tuning.FLAP_LIVES * lived_s, tuning.LEAST_STEADY_S)

@@ -85,6 +85,7 @@ class Traffic:
         )
         self._loads: dict[int, bytes] = {}  # by seat
         self._moved: dict[int, bytes] = {}  # by flow and gatherer
+        self.changes = 0  # counts new loads and deals
         self._plans: dict[int, np.ndarray] = {}
         self.renumber(place, link_count)
 
@@ -368,6 +369,7 @@ class Traffic:
         rows = self._cells.rows_of(flows | self._leader[links])
         self._cells[column] += np.bincount(rows, values, self._cells.row_count)
         known |= news
+        self.changes += 1
 
     def _find_new_owners(self) -> None:
         if self._sizes != (self.flows.row_count, self._seats.row_count, self._cells.row_count):
