@@ -214,7 +214,7 @@ class Coordinator:
             self._forget_flows()
             starved = True
         self.links.slump.pass_round(took_s)
-        self._sprays = 2 * np.count_nonzero(heard["sprays"]) > len(heard)
+        self._sprays = bool(heard["sprays"].mean() > 1 / 2)
         if starved or self._sprays:
             self.links.rest()
         else:
