@@ -25,6 +25,7 @@ TESTS = {
     "plan/forest": "plan/test_whole_jobs.py::test_every_kind_of_move_keeps_a_plan_valid",
     "protocol/exchange": "pump/test_compiled.py",
     "protocol/exchange/experts": "protocol/test_experts.py",
+    "protocol/short": "simulation/test_leases.py::test_no_history_breaks_a_promise[0]",
     "pump": "pump/test_arithmetic.py",
     "pump/packing": "pump/test_packing.py",
     "testbed": "testbed/test_network.py::test_delay_neither_reorders_nor_drops",

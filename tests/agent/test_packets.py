@@ -34,8 +34,9 @@ def bound():
 
 def read(packets):
     heard = []
+    packets._deliver = lambda *arrival: heard.append(arrival)
     for sock in packets._sockets:
-        packets._read(sock, lambda *arrival: heard.append(arrival))
+        packets._read(sock.fileno())
     return heard
 
 

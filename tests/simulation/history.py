@@ -193,6 +193,10 @@ def run_history(
         # needs more must fail at its limit. The same history must be clean if the storm ends.
         run_history(seed, STORM_S, experts, can_reform, gateways, timeout_s)
         return OUTLASTED
+    return judge(job, state, story)
+
+
+def judge(job: Job, state: dict, story: str) -> str:
     for client in job.clients:
         if client.failure:
             require(

@@ -438,4 +438,7 @@ class Client:
         step.called_s[self.ranks[0]] = job.network.now
         calls = [job.rank_call(number, step, rank) for rank in self.ranks]
         if calls := self.tamper(calls):
-            self.group.call(self, calls)
+            self.send(calls)
+
+    def send(self, calls: list[RankCall]) -> None:
+        self.group.call(self, calls)

@@ -2,11 +2,6 @@
 
 from __future__ import annotations
 
-import shutil
-import subprocess
-import tempfile
-from pathlib import Path
-
 import msgspec
 import pytest
 
@@ -21,6 +16,7 @@ from tests.simulation.history import (
 )
 from tests.simulation.job import Violation
 from tests.simulation.luck import with_any_luck
+from tests.simulation.planting import rebuilt
 from timeweave.protocol.agree.commit import member, root, shortcut, votes
 from timeweave.protocol.exchange import compiled, step
 from timeweave.pump import library, pump
@@ -111,17 +107,7 @@ def mix_versions(patch):
 
 
 def rebuild_pump(patch, right, wrong, name="frames.c"):
-    """With one piece of a file replaced."""
-    compiler = shutil.which("cc") or pytest.skip("no C compiler")
-    with tempfile.TemporaryDirectory() as folder:
-        sources = Path(shutil.copytree(Path(pump.__file__).with_name("native"), f"{folder}/c"))
-        text = (sources / name).read_text()
-        assert text.count(right) == 1
-        (sources / name).write_text(text.replace(right, wrong))
-        flags = "-std=gnu11", "-shared", "-fPIC", "-pthread", "-o", f"{folder}/planted.so"
-        subprocess.run([compiler, *flags, *sources.glob("*.c"), "-lm"], check=True)
-        planted = library.load(Path(folder, "planted.so"))
-    patch.setattr(pump, "native", planted)
+    patch.setattr(pump, "native", rebuilt(library, name, right, wrong))
 
 
 REPEAT = "if ((uint32_t)row->length != header->length || task->stage != WAITING) return;"

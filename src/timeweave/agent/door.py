@@ -59,6 +59,7 @@ class Door:
     """Abstract sockets, which also keep a second agent out, and a file for containers."""
 
     node: Node
+    on_client: Callable[[int], None]  # is told each one's descriptor
     prepare: Callable[[Membership], Awaitable[None]]
 
     def __init__(self, state: StateDir, host: str, cache: Path, line: Line) -> None:
@@ -102,6 +103,7 @@ class Door:
             accept_forever(listener, self.relay.serve if is_relay else self._welcome)
 
     def _welcome(self, sock: socket.socket) -> None:
+        self.on_client(sock.fileno())
         self.connections.add(Connection(sock, self))
 
     def note_interruption(self) -> None:

@@ -50,9 +50,11 @@ class Packets:
         # Only the pages that datagrams touch take memory.
         self._slots = mmap.mmap(-1, SLOTS * MAX_DATAGRAM_BYTES, mmap.MAP_PRIVATE)
         self._arrivals = bytearray(SLOTS * _ARRIVAL.size)
-        slots = ctypes.byref(ctypes.c_char.from_buffer(self._slots))
-        arrivals = ctypes.byref(ctypes.c_char.from_buffer(self._arrivals))
-        self._room = slots, MAX_DATAGRAM_BYTES, arrivals, SLOTS
+        slots, arrivals = (
+            ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(each)))
+            for each in (self._slots, self._arrivals)
+        )
+        self.room = slots, MAX_DATAGRAM_BYTES, arrivals, SLOTS
         for _ in range(min(BUFFER_BYTES // _prepare(bound), MAX_SOCKETS) - 1):
             self._sockets.append(sibling := socket.socket(type=socket.SOCK_DGRAM))
             _prepare(sibling)
@@ -61,10 +63,15 @@ class Packets:
     def send(self, lanes: Iterable[Lane], data: bytes) -> None:
         """One that cannot be sent is lost like any other."""
         try:
-            targets = sorted(map(self._target, lanes), key=_SOCKET)
-        except OSError:  # no descriptor for a salted port
+            targets = self.targets(lanes)
+        except OSError:
             return
-        native.packets_send(b"".join(targets), len(targets), data, len(data))
+        native.packets_send(targets, len(targets) // _TARGET.size, data, len(data))
+
+    def targets(self, lanes: Iterable[Lane]) -> bytes:
+        """Raises OSError if there is no descriptor for a salted port."""
+        targets = sorted(map(self._target, lanes), key=_SOCKET)
+        return b"".join(targets)
 
     def _find_target(self, lane: Lane) -> bytes:
         source, address, port, *_ = unpack_lane(lane)
@@ -84,22 +91,27 @@ class Packets:
 
     def listen(self, deliver: Callable[[bytes, float], object]) -> None:
         """Deliver each datagram from now on, with the kernel's time of its arrival."""
-        for sock in self._sockets:
-            asyncio.get_running_loop().add_reader(sock.fileno(), self._read, sock, deliver)
+        self._deliver = deliver
+        for descriptor in self.descriptors:
+            asyncio.get_running_loop().add_reader(descriptor, self._read, descriptor)
 
     @property
     def descriptors(self) -> list[int]:
         return [sock.fileno() for sock in self._sockets]
 
-    def _read(self, sock: socket.socket, deliver: Callable[[bytes, float], object]) -> None:
-        slots, arrivals = self._slots, self._arrivals
+    def _read(self, descriptor: int) -> None:
         for _ in range(BATCHES):
-            count, start = native.packets_receive(sock.fileno(), *self._room), 0
-            for arrived_s, size in _ARRIVAL.iter_unpack(arrivals[: count * _ARRIVAL.size]):
-                try:  # noqa: SIM105, as this is on every step's path
-                    deliver(slots[start : start + size], arrived_s)
-                except MemoryError:
-                    pass  # it is lost like any other
-                start += MAX_DATAGRAM_BYTES
+            self.deliver(count := native.packets_receive(descriptor, *self.room))
             if count < SLOTS:
                 return
+
+    def deliver(self, count: int) -> None:
+        """Those that have been read into its `room`, but for any that the C has taken."""
+        slots, start = self._slots, 0
+        for arrived_s, size in _ARRIVAL.iter_unpack(self._arrivals[: count * _ARRIVAL.size]):
+            try:
+                if size >= 0:
+                    self._deliver(slots[start : start + size], arrived_s)
+            except MemoryError:
+                pass  # it is lost like any other
+            start += MAX_DATAGRAM_BYTES

@@ -57,6 +57,16 @@ def check_membership(attach: ipc.Attach, topology: Topology) -> None:
     require(has_room, "this host's agent has too little memory for another group")
 
 
+def unit_of(call: ipc.Call) -> int:
+    """The bytes of which its buffers must be whole numbers."""
+    return _SUMMED[call.dtype] if call.collective == "reduce-scatter" else 1
+
+
+def segments_of(call: ipc.Call) -> set[int]:
+    spans = (field for part in call.buffers for field in astuple(part))
+    return {span.segment for span in spans if type(span) is ipc.Span and span.length}
+
+
 class _Remembered(NamedTuple):
     calls: list[RankCall]
     counts: list[tuple[memoryview, bytes]]  # where they lie, and what they were
@@ -71,7 +81,7 @@ class SharedMemory:
 
     def __init__(self) -> None:
         self.group = ""  # whose launch they count against
-        self._segments: dict[int, memoryview] = {}
+        self.segments: dict[int, memoryview] = {}
         self._calls: dict[bytes, _Remembered] = {}
         self._users: dict[int, set[bytes]] = {}  # the remembered calls on each segment, only
         self._room = MAX_REMEMBERED_BYTES
@@ -83,17 +93,17 @@ class SharedMemory:
             _mappings.take(self.group),
             "the agent can map no more of this job's shared arrays: allocate fewer and larger ones",
         )
-        self._segments[share.segment] = view
+        self.segments[share.segment] = view
 
     def unshare(self, segment: int) -> None:
-        if self._segments.pop(segment, None) is not None:
+        if self.segments.pop(segment, None) is not None:
             _mappings.give_back(self.group)
             for packet in self._users.pop(segment, ()):
                 for other in self._calls.pop(packet).segments - {segment}:
                     self._users[other].remove(packet)
 
     def clear(self) -> None:
-        for segment in list(self._segments):
+        for segment in list(self.segments):
             self.unshare(segment)
 
     def repeat(self, packet: bytes) -> list[RankCall] | None:
@@ -106,15 +116,13 @@ class SharedMemory:
         return known.calls
 
     def resolve(self, call: ipc.Call, packet: bytes) -> list[RankCall]:
-        unit = 1
         of_tokens = call.collective in ("dispatch", "combine")
         if call.collective == "combine":
             require(call.dtype in _SUMMED, f"cannot sum elements of type {call.dtype!r}")
         if call.collective == "reduce-scatter":
             require(call.dtype in _SUMMED, f"cannot reduce elements of type {call.dtype!r}")
             require(call.op in OPS, f"unknown op {call.op!r}")
-            unit = _SUMMED[call.dtype]
-        calls, watched = [], []
+        calls, watched, unit = [], [], unit_of(call)
         what = 0, call.collective, call.dtype, call.op, call.label
         for part in call.buffers:
             data, out = self._view(part.data, unit), self._view(part.out, unit)
@@ -126,13 +134,10 @@ class SharedMemory:
                     watched.append((view, view.tobytes()))
                 counts = np.frombuffer(view if of_tokens else watched[-1][1], np.int64)
             feeds = self._feed(part.data_feed, of_tokens), self._feed(part.out_feed, of_tokens)
-            calls.append(
-                RankCall(*what, data, out, counts, part.skips_own_block, feeds, call.leads)
-            )
+            rest = part.skips_own_block, feeds, call.leads, packet
+            calls.append(RankCall(*what, data, out, counts, *rest))
         if not of_tokens:  # whose routing is large, and seldom comes again
-            spans = (field for part in call.buffers for field in astuple(part))
-            segments = {span.segment for span in spans if type(span) is ipc.Span and span.length}
-            self._remember(packet, _Remembered(calls, watched, segments))
+            self._remember(packet, _Remembered(calls, watched, segments_of(call)))
         return calls
 
     def _remember(self, packet: bytes, known: _Remembered) -> None:
@@ -150,7 +155,7 @@ class SharedMemory:
     def _view(self, span: ipc.Span, unit: int) -> memoryview:
         if not span.length:
             return _NOTHING
-        segment, end = self._segments.get(span.segment, _NOTHING), span.offset + span.length
+        segment, end = self.segments.get(span.segment, _NOTHING), span.offset + span.length
         require(end <= len(segment), "a buffer is outside the shared memory")
         require(not (span.offset | span.length) % unit, "a buffer does not hold whole elements")
         return segment[span.offset : end]

@@ -12,7 +12,6 @@ from statistics import median_low
 from timeweave.agent import sockets, surveyor
 from timeweave.agent.ecmp.dialer import Dialer
 from timeweave.agent.probe import share_port
-from timeweave.agent.spinner import Spinner
 from timeweave.pump.pump import Lane, Pump
 
 REDIAL_S = 0.05
@@ -46,7 +45,6 @@ class Transport:
         for name, descriptor in self._early or ():
             self._pump.attach(name, descriptor)
         self._early = None
-        self._pump.stay_awake = Spinner().spin
         self._loop.add_reader(self._pump.doorbell, self._pump.dispatch, self)
 
     def dial(self, lane: Lane) -> None:

@@ -47,6 +47,7 @@ class RankCall:
     skips_own_block: bool = False  # in an all-to-all: its client copies what it sends itself
     feeds: tuple[memoryview, memoryview] = _NO_FEEDS  # of `data` and `out`, as the pump has them
     leads: bool = False  # its client's call has another step after this one
+    packet: bytes = b""  # in which it came
 
     @property
     def signature(self) -> str:
@@ -130,7 +131,7 @@ class Roster:
 
 
 @lru_cache(4)
-def _weights(ranks: int) -> bytes:
+def count_weights(ranks: int) -> bytes:
     """Each rank's as a sender, and then as a receiver."""
     odd = [xxh3_64_intdigest(i.to_bytes(8, "little")) | 1 for i in range(2 * ranks)]
     return array("Q", odd).tobytes()
@@ -227,7 +228,7 @@ class HostCall:
         if wrong < 0:
             where = len(ranks), self.own.start, size
             wrong = native.check_counts(
-                counts, lengths, *where, _weights(size), ctypes.byref(balance)
+                counts, lengths, *where, count_weights(size), ctypes.byref(balance)
             )
         if wrong >= 0 or self.collective != "all-to-all":
             rank = self.own[max(wrong, 0)]

@@ -204,6 +204,8 @@ class Node:
 
     def on_datagram(self, data: bytes, arrived_s: float) -> None:
         """`arrived_s` is when the kernel got it, which is long ago if this process stalled."""
+        if (short := self.site.short).leases and short.offer_datagram(data, arrived_s):
+            return
         if not (opened := datagrams.unseal(data, self.site.key)):
             return
         way, body = opened
@@ -259,6 +261,8 @@ class Node:
             group.host_gone(gone.host, gone.incarnation, gone.echo_s)
 
     def _answer_summons(self, summons: Summons) -> Absence:
+        if leased := self.groups.get(summons.group):
+            leased.settle()
         gone = self.services.processes.gone(summons.launch, summons.ranks, summons.generation)
         absence = Absence(summons.group, summons.position, *gone, asked_s=summons.asked_s)
         if group := self.groups.get(summons.group):

@@ -10,6 +10,7 @@ from msgspec import Struct
 from timeweave.protocol import datagrams
 from timeweave.protocol.fabric import Fabric, Penalties, Way, salted
 from timeweave.protocol.loop import Loop
+from timeweave.protocol.short.host import ShortSteps
 from timeweave.protocol.slices import Path, Slice
 from timeweave.protocol.telemetry.recent import Recent
 from timeweave.protocol.world import World
@@ -33,11 +34,13 @@ class Site:
         self.serials = count(incarnation % 2**24 << 32)  # unlike any earlier incarnation's
         self.recent = Recent()
         self.steer = Loop(world, host, self.fabrics, self.post, self.recent.meter)
+        self.short = ShortSteps(world, key)
         self._deliver = deliver
         self.load_fabric(fabric, newest=True)
 
     def load_fabric(self, fabric: Fabric, newest: bool) -> None:
         if newest and fabric.topology.wiring not in self.fabrics:
+            self.short.take_all_back()
             self._forget_old_fabrics()  # an agent with no group never sweeps
             self.steer.sweep(self.slices)
         self.fabrics[fabric.topology.wiring] = fabric
@@ -48,6 +51,7 @@ class Site:
 
     def sweep(self, versions_in_use: set[str], names_in_use: set[str]) -> None:
         """Forget the other versions, and the old fabrics that only they needed."""
+        self.short.take_all_back()  # a sender counts only Python's steps as open
         for version in self.slices.keys() - versions_in_use - names_in_use:
             del self.slices[version]
         if versions_in_use <= self.slices.keys():  # or one that is being fetched may need any

@@ -18,6 +18,7 @@ MAX_FRAME_BYTES = QUEUE_BYTES
 TREE_FANOUT = 16  # children in a wide group's tree: three levels reach 4,096 hosts
 BRIEF_BYTES = 256 << 10  # a step with no more than this on any link needs no pace
 SHORT_FRAME_BYTES = 256 << 10  # where a whole step is within JITTER_S, so all is in flight at once
+SHORT_INCAST = 4  # times what it sends, that a host may receive in a step that runs in C
 SAMPLED_STEPS = 8  # of so many such steps, one is acknowledged at once, to show the links' delays
 WIDE_BYTES = 4 << 20  # a host's part of a step, from which more threads repay their wake-ups
 THREAD_BYTES_PER_S = 1e9  # a faster host gains from more threads, and a faster path from stripes

@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from math import inf
 from typing import NamedTuple, Protocol, TypeVar
 
 from timeweave.model.cause import Cause
 from timeweave.model.membership import Departure, Membership
+from timeweave.protocol.calls import RankCall
 from timeweave.pump.pump import Lane, Pump
 from timeweave.remote.messages import GroupReport, LinkReport
 
@@ -76,8 +77,37 @@ class Saving(NamedTuple):
 NO_SAVING = Saving()
 
 
+Gapped = tuple[bytes, bytes]  # a message's bytes before one value, and after it
+
+
+class CallForm(NamedTuple):
+    gapped: Gapped  # at its buffers
+    unit: int  # the bytes of which those must be whole numbers
+
+
+class Link(Protocol):
+    """A client's messages as bytes, so that the C of `short` can read and write them."""
+
+    descriptor: int
+    is_leased: bool  # its packets go to the C first
+    next_step: int
+
+    def replay(self, packet: bytes) -> list[RankCall]:
+        """The next call. If that is refused there is none, and the client leaves."""
+
+    def note_call(self, packet: bytes) -> CallForm:
+        """Its segments count as used."""
+
+    def used_segments(self) -> Mapping[int, memoryview]: ...
+
+    def held_form(self, version: str, fallback: bool) -> Gapped: ...
+
+    def commit_forms(self) -> tuple[Gapped, Gapped]:
+        """For `decided` and `committed`. These, like the last, have their gap at the step."""
+
+
 class Client(Protocol):
-    """A process that holds some of this host's ranks in one group."""
+    """A process that holds some of this host's ranks in one group. It may have a `link`."""
 
     name: object  # the same for all of one process's groups
 

@@ -6,6 +6,7 @@ import ctypes
 import struct
 from array import array
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from functools import partial
 from itertools import count
 from math import inf
@@ -117,6 +118,8 @@ class Pump(_Handle):
         self.doorbell: int = native.pump_doorbell(self.address)  # readable: call `dispatch`
         # A hint to the thread that watches the doorbell: a short step goes on, or has just ended.
         self.stay_awake: Callable[[bool], None] = lambda _: None
+        # Fills a buffer with events. Whoever starts runs from C takes its own out here.
+        self.collect: Callable[[object, int], int] = self._collect
         self.runs: dict[int, Run] = {}
         self._on_error: dict[int, Callable[[Exception], None] | None] = {}  # by group
         self.nets: set[Net] = set()
@@ -135,9 +138,12 @@ class Pump(_Handle):
         """Raise the most that it may have."""
         self.threads = native.pump_allow_threads(self.address, count)
 
+    def _collect(self, events: object, most: int) -> int:
+        return native.pump_events(self.address, events, most)
+
     def dispatch(self, transport: Transport) -> bool:
         """Hand on the events that wait. False if there were none."""
-        found = native.pump_events(self.address, self._events, _MOST_EVENTS)
+        found = self.collect(self._events, _MOST_EVENTS)
         # A copy: if a handler raises, CPython's collector can crash on an iterator over a view.
         events = _EVENT.iter_unpack(self._event_bytes[: found * _EVENT.size].tobytes())
         for subject, kind, cause, name in events:
@@ -374,6 +380,23 @@ class Buffers:
         self.count, self.address = len(buffers), self._places.buffer_info()[0]
 
 
+@dataclass(eq=False)
+class Begun:
+    """A run that was started from C, until a Run takes it over."""
+
+    address: int | None
+    serial: int  # from 2^31 on
+    sends: int
+    is_whole: bool
+    has_lost_frames: bool
+    memory: object  # that it reads
+
+    def stop(self, pump: Pump) -> None:
+        if self.address and not pump.closed:
+            native.pump_stop(pump.address, self.address, None, False)
+        self.address = None
+
+
 class Run:
     """One replay of a program. Frames match only runs of the same group, step and tag."""
 
@@ -390,6 +413,7 @@ class Run:
         on_lost: Callable[[], None],
         scarce: np.ndarray | None = None,
         ratio: float = 1.0,
+        begun: Begun | None = None,
     ) -> None:
         """It packs the frames that cross links marked in `scarce`. `ratio` is as in `expect`."""
         pump = self._pump = net.pump
@@ -397,15 +421,22 @@ class Run:
         self.on_whole, self.on_lost = on_whole, on_lost
         self.route = self._checked(route)
         require_memory(len(program.rows))
-        self._serial = next(pump.serials) % 2**32
+        self._serial = next(pump.serials) % 2**31
         if scarce is not None and (scarce.dtype != bool or scarce.shape != (net.link_count,)):
             raise TimeweaveError("a step's scarce links do not fit its net")
         self._scarce, self._scarce_at = scarce, 0 if scarce is None else address_of(scarce)
         flags, packing = flags & ~_FED | buffers.flags, _PACKING.pack(self._scarce_at, ratio)
         start = _START.pack(*name, flags, *pace, route.packed, buffers.address, packing)
-        self._address = buffers.count == program.buffer_count and native.pump_start(
-            pump.address, program.address, net.address, start, self._serial, _whole
-        )
+        self.start, self._begun = start, begun
+        if begun and begun.sends == len(program.sends):
+            self._address, begun.address, self._serial = begun.address, None, begun.serial
+            _whole[0] = begun.is_whole
+            self.reroute(route)
+        else:
+            fits = buffers.count == program.buffer_count and not begun
+            self._address = fits and native.pump_start(
+                pump.address, program.address, net.address, start, self._serial, _whole
+            )
         if not self._address:
             raise TimeweaveError("a step's tables do not fit its buffers")
         pump.runs[self._serial] = self

@@ -7,8 +7,8 @@
 #include <time.h>
 
 #include "../../pump/native/arrival.h"
+#include "packets.h"
 
-#define API __attribute__((visibility("default")))
 enum { AT_ONCE = 64 };
 
 typedef struct {
@@ -16,11 +16,6 @@ typedef struct {
     struct in_addr source, destination; /* a source of 0 is left to the kernel */
     uint16_t port, unused;              /* in the network's order */
 } Target;
-
-typedef struct {
-    double arrived_s; /* on CLOCK_MONOTONIC */
-    int64_t bytes;
-} Arrival;
 
 _Static_assert(sizeof(Target) == 16 && sizeof(Arrival) == 16, "packets.py mirrors these");
 
@@ -69,8 +64,7 @@ API void packets_send(const Target *targets, int count, char *data, int bytes) {
     }
 }
 
-/* Reads at most `count` datagrams, each into its own slot. Returns how many. */
-API int packets_receive(int socket, char *slots, int slot_bytes, Arrival *arrivals, int count) {
+int packets_receive(int socket, char *slots, int slot_bytes, Arrival *arrivals, int count) {
     struct iovec bodies[AT_ONCE];
     struct mmsghdr messages[AT_ONCE];
     Note notes[AT_ONCE];

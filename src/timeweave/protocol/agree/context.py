@@ -55,6 +55,8 @@ class Context:
         # How long an answer may take, beyond two round trips, before its question is repeated.
         self.patience_s = limits.PATIENCE_S + limits.HOST_COST_S * len(roster.hosts)
         self.closed = False
+        self.take_back: Callable[[], None] | None = None  # while the group is leased to the C
+        self.on_idle: Callable[[], None] | None = None  # may lease it, after any action
         self._on_error = on_error
         self._timers: list[Timer] = []
         self._running = False
@@ -62,13 +64,25 @@ class Context:
 
     def run(self, action: Callable[..., object], *arguments: Any) -> None:
         """Now, or as soon as the action that is running has returned."""
-        queue = self._queue
+        if self.take_back:
+            self.settle()
         if self.closed:
             return
         if self._running:
-            queue.append((action, arguments))
+            self._queue.append((action, arguments))
             return
-        self._running = True
+        self._run_all(action, arguments)
+        if self.on_idle:
+            self._run_all(self.on_idle, ())
+
+    def settle(self) -> None:
+        """End any lease, so that the group's state in Python is the true one."""
+        if take_back := self.take_back:
+            self.take_back = None
+            self._run_all(take_back, ())
+
+    def _run_all(self, action: Callable[..., object], arguments: tuple[Any, ...]) -> None:
+        queue, self._running = self._queue, True
         try:
             action(*arguments)
             while queue:
@@ -97,7 +111,7 @@ class Context:
         return max(site.fabric.describe(path).round_trip_s for path in paths)
 
     def close(self) -> None:
-        self.closed = True
+        self.closed, self.on_idle = True, None
         self.processes.relax(self.tempo)
         self._queue.clear()
         for timer in self._timers:

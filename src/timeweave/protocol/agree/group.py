@@ -14,7 +14,8 @@ import msgspec
 from timeweave.model.cause import Cause
 from timeweave.model.membership import Departure
 from timeweave.protocol.agree.commit.callers import Timeouts, tell
-from timeweave.protocol.agree.commit.member import Member, State
+from timeweave.protocol.agree.commit.leasing import Leasing
+from timeweave.protocol.agree.commit.member import Member, Ran, State
 from timeweave.protocol.agree.commit.root import Phase, Root
 from timeweave.protocol.agree.context import Context, Services
 from timeweave.protocol.agree.messages import (
@@ -79,6 +80,7 @@ class Group:
         self._readiness: Readiness | None = None
         if not roster.me:
             self.root = Root(context, member, self._summon_own, self._close, bequest)
+        self._leasing: Leasing | None = None
         counter = self.root or member
         self._handlers: dict[type, Callable[[Any, float], None]] = {
             Vote: counter.on_vote,
@@ -134,6 +136,10 @@ class Group:
     def call(self, client: Client, calls: list[RankCall]) -> None:
         if not self.verdict:
             self._run(self.member.call, client, calls)
+
+    def settle(self) -> None:
+        if not self.verdict:
+            self.context.settle()
 
     def leave(
         self,
@@ -215,6 +221,11 @@ class Group:
     def own_trouble(self) -> Trouble | None:
         return self.root.watch.trouble() if self.root else None
 
+    def member_ran(self, ran: Ran) -> None:
+        if not self._leasing:
+            self._leasing = Leasing(self.context, self.member, self.root, self.on_message)
+        self._leasing.learn(ran)
+
     def member_done(self) -> None:
         if not self.root:
             self._close()
@@ -251,5 +262,5 @@ class Group:
                 part.close()
                 vars(part).clear()  # its parts refer to each other, and would wait for a collection
         del self.member, self.context, self._run
-        self.root = self._readiness = None
+        self.root = self._readiness = self._leasing = None
         self._on_closed(self)

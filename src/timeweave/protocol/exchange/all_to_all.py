@@ -24,24 +24,31 @@ _NO_ORDERS, _NO_SUMS = np.zeros((0, 2), np.int32), Arithmetic(0, 0, 1)
 _Ends = c_int64 * 3
 
 
-def all_to_all(call: HostCall, part: Slice) -> Tables:
-    """Raises TimeweaveError."""
+def layout_for(
+    call: HostCall, part: Slice, data_bytes: int, out_bytes: int
+) -> tuple[bytes, int, int]:
+    """A packed SHAPE for calls like this of up to so many bytes, and their rows and segments."""
     roster, ranks, summary = call.roster, len(call.data), part.summary
     hosts, frame_bytes = len(roster.hosts), frame_bytes_for(call, summary)
     edges = len(part.sends.rows), len(part.receives.rows)
-    data_bytes, out_bytes = sum(map(len, call.data)), sum(map(len, call.out))
     room = sum(edges) + 2 * hosts + (data_bytes + out_bytes) // frame_bytes
     room += 2 * ranks + data_bytes // LOCAL_PIECE_BYTES
     sizes = call.size // roster.size, frame_bytes, LOCAL_PIECE_BYTES
     timing = summary.sent_s or 1, tuning.GOLDEN, roster.stagger
     shape = ranks, hosts, roster.me, *sizes, *edges, room, *timing
+    return SHAPE.pack(*shape), room, ranks * (hosts + roster.size)
+
+
+def all_to_all(call: HostCall, part: Slice) -> Tables:
+    """Raises TimeweaveError."""
+    roster, ranks, summary = call.roster, len(call.data), part.summary
+    sizes = sum(map(len, call.data)), sum(map(len, call.out))
+    layout, room, segment_count = layout_for(call, part, *sizes)
     rows, paths = np.empty(room, ROW), np.empty(room, np.int32)
-    segments, ends = np.empty(ranks * (hosts + roster.size), SEGMENT), _Ends()
+    segments, ends = np.empty(segment_count, SEGMENT), _Ends()
     given = roster.packed_firsts, call.packed_counts, bytes(call.skips_own_block)
     made = address_of(rows), address_of(segments), address_of(paths), ends
-    if not native.all_to_all(
-        SHAPE.pack(*shape), *given, part.sends.packed, part.receives.packed, *made
-    ):
+    if not native.all_to_all(layout, *given, part.sends.packed, part.receives.packed, *made):
         raise TimeweaveError(f"cannot fit version {summary.version} to the call")
     sends, receives, end = ends
     program = Program(rows[:end], segments, _NO_ORDERS, 2 * ranks, _NO_SUMS)

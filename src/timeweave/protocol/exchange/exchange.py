@@ -22,6 +22,7 @@ from timeweave.protocol.exchange.step import Step
 from timeweave.protocol.send.flow import Flow, Party
 from timeweave.protocol.send.sender import Sender
 from timeweave.protocol.site import Site
+from timeweave.pump.pump import Begun
 
 MAX_FLOWS, MAX_COUNTS_SEEN = 64, 256
 BLAMED_S = 30.0  # the longest from a link's slowing to the error
@@ -37,6 +38,7 @@ class Exchange:
         self._steps: deque[ref[AnyStep]] = deque(maxlen=4)  # an open one is kept alive by its run
         self._counts_seen: LRUCache[int | None, None] = LRUCache(MAX_COUNTS_SEEN)
         self._tokens, self.moves_tokens = TokenTables(site.world), False
+        self.begun: Begun | None = None  # the run of the next step to start
         site.steer.meet(roster.membership.members)
         first_step = roster.membership.committed_step + 1
         site.world.pump.open_group(roster.id, first_step, roster.me, on_error)
@@ -65,7 +67,8 @@ class Exchange:
             compile_ = partial(Compiled, call, compiled.dealer.choices)
             step = Instalments(shares, begin, compiled, later, compile_, on_whole, self._on_error)
         else:
-            step = Step(sender, flow, number, call, compiled, on_whole)
+            step = Step(sender, flow, number, call, compiled, on_whole, self.begun)
+            self.begun = None
         self._steps.append(ref(step))
         return step
 
@@ -110,6 +113,8 @@ class Exchange:
         for each in self._steps:
             if step := each():
                 step.close(committed=False)
+        if self.begun:
+            self.begun.stop(self._site.world.pump)
         self._steps.clear()
         self._flows.clear()
         self._site.world.pump.close_group(self._roster.id)

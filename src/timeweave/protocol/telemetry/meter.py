@@ -27,13 +27,20 @@ class Meter:
         self._unanswered: deque[Usage] = deque(maxlen=REPEATED_USAGES)
 
     def time_step(self, job: str, call: str, took_s: float, planned_s: float) -> None:
+        self.time_steps(job, call, {bisect_left(STEP_BUCKETS_S, took_s): 1}, took_s, planned_s)
+
+    def time_steps(
+        self, job: str, call: str, counts: dict[int, int], took_s: float, planned_s: float
+    ) -> None:
+        """`counts` is by bucket, and the times are sums."""
         times = self._steps.get((job, call))
         if times is None:
             if len(self._steps) >= MAX_KINDS:
                 return
             times = self._steps[job, call] = StepTimes(job, call)
-        bucket = bisect_left(STEP_BUCKETS_S, took_s)
-        times.counts[bucket] = times.counts.get(bucket, 0) + 1
+        for bucket, count in counts.items():
+            if count:
+                times.counts[bucket] = times.counts.get(bucket, 0) + count
         times.total_s += took_s
         times.planned_s += planned_s
 

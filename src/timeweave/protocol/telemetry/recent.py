@@ -144,14 +144,21 @@ class Recent:
         self._groups: dict[int, tuple[Roster, dict[int, Kept]]] = {}
 
     def committed(self, roster: Roster, record: Record, closed: Closed) -> None:
-        step = closed.sent
-        assert step and record.committed_s is not None
+        assert closed.sent
+        self.count(1, closed.sent.sent_bytes, record.resends)
+        self.counters.saved_bytes += closed.saving.saved_bytes
+        self.keep(roster, record, closed.sent)
+
+    def count(self, steps: int, sent_bytes: int, resends: int) -> None:
         counters = self.counters
-        counters.steps += 1
-        counters.sent_bytes += step.sent_bytes
-        counters.saved_bytes += closed.saving.saved_bytes
-        counters.resends += record.resends
-        counters.last_step_s = record.committed_s - record.called_s
+        counters.steps += steps
+        counters.sent_bytes += sent_bytes
+        counters.resends += resends
+
+    def keep(self, roster: Roster, record: Record, step: Sent) -> None:
+        """A step that has been counted."""
+        assert record.committed_s is not None
+        self.counters.last_step_s = record.committed_s - record.called_s
         self.meter.committed(roster.membership, record.called_s)
         _, steps = self._groups.pop(roster.id, (roster, {}))
         self._groups[roster.id] = roster, steps

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property
 from typing import NamedTuple, Protocol
 
@@ -36,6 +36,12 @@ class OwnPart(Protocol):
     def yielded_s(self) -> float: ...
 
 
+class Totals(Protocol):
+    steps: int
+    buckets: Sequence[int]  # how many fell in each of STEP_BUCKETS_S
+    took_s: float
+
+
 class Timeline(NamedTuple):
     """By the hosts' positions, and on the root's clock."""
 
@@ -59,11 +65,20 @@ class Stopwatch:
         return name_members(self._roster.membership)
 
     def committed(self, record: Record, step: Timeline, own: OwnPart) -> None:
-        now, votes, recent = self._site.world.now(), step.votes, self._site.recent
+        self._meter(record, step, now := self._site.world.now())
+        self.sample(record, step, own, now)
+
+    def count(self, title: str, steps: Totals, planned_s: float) -> None:
+        """Many steps of one call, of which `sample` sees a few."""
+        about = self._roster.membership.job, _kind(title), dict(enumerate(steps.buckets))
+        self._site.recent.meter.time_steps(*about, steps.took_s, steps.steps * planned_s)
+
+    def sample(self, record: Record, step: Timeline, own: OwnPart, now: float) -> None:
+        """A step that committed at `now`."""
+        votes, recent = step.votes, self._site.recent
         first_s, first = min(
             (at_s - votes[i].arrival.spread_us / 1e6, i) for i, at_s in step.called_s.items()
         )
-        self._meter(record, step, now)
         if recent.is_slowest(self._roster.id, now, now - first_s - step.planned_s):
             slow = self._account(record, step, first, first_s, now)
             saving, slow.yielded_s = own.saving, float(own.yielded_s)
@@ -79,8 +94,7 @@ class Stopwatch:
     def _meter(self, record: Record, step: Timeline, now: float) -> None:
         meter, job = self._site.recent.meter, self._roster.membership.job
         called_s, planned_s = max(step.called_s.values()), float(step.planned_s)
-        kind = record.title.partition(" ")[0].rstrip(",:")  # without its sizes, which are endless
-        meter.time_step(job, kind, now - called_s, planned_s)
+        meter.time_step(job, _kind(record.title), now - called_s, planned_s)
         due_s = called_s + step.planning_s + planned_s
         if now > due_s and self._bad_links():
             meter.lose(Loss(job, "bad_link", due_s, now))
@@ -130,6 +144,10 @@ class Stopwatch:
             if self._late_s[i] > 0
         ]
         return GroupLateness(self._roster.membership.job, self._planned_s, late, self._members)
+
+
+def _kind(title: str) -> str:
+    return title.partition(" ")[0].rstrip(",:")  # without its sizes, which are endless
 
 
 def _excuse_s(late_s: float, arrival: Arrival, usual_away_us: int) -> float:

@@ -88,6 +88,9 @@ class Callers:
         calls = self._calls_at(place)
         return [calls[rank] for rank in self._own] if len(calls) == len(self._own) else []
 
+    def first_packets(self) -> dict[Client, bytes]:
+        return {client: queue[0][0].packet for client, queue in self._queues.items()}
+
     def join(self, calls: list[RankCall]) -> HostCall:
         """Raises InputError. A client that repeats a call gives the same objects again."""
         key, joined = tuple(map(id, calls)), self._joined

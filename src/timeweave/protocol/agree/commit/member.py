@@ -13,7 +13,7 @@ any        -> ENDED      a fault or a verdict; with a vote cast, only when nobod
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import asdict
 from enum import Enum
@@ -55,12 +55,16 @@ from timeweave.protocol.exchange.compiled import is_alike
 from timeweave.protocol.exchange.direct import origin
 from timeweave.protocol.exchange.exchange import Exchange
 from timeweave.protocol.exchange.experts.instalments import AnyStep
+from timeweave.protocol.exchange.step import Repeatable, Step
 from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness.timing import WARN_S
 from timeweave.protocol.liveness.trouble import SILENT, Trouble, shift
+from timeweave.protocol.short.lease import Terms
 from timeweave.protocol.telemetry.attendance import Attendance
 from timeweave.protocol.telemetry.recent import Record
 from timeweave.protocol.world import Client
+from timeweave.pump.pump import Begun
+from timeweave.pump.tables import LANE_BYTES
 
 HISTORY = 32  # steps that are logged with a failure
 
@@ -70,6 +74,16 @@ class State(Enum):
 
 
 WAITING, PLANNING, RUNNING, HELD, CONFIRMED, ENDED = State
+
+
+class Ran(NamedTuple):
+    """A step that took the shortcut, and of which the C could run the like."""
+
+    call: HostCall
+    packets: dict[Client, bytes]
+    how: Repeatable
+    record: Record
+    fallback: bool
 
 
 class Owner(Protocol):
@@ -83,6 +97,8 @@ class Owner(Protocol):
 
     def own_trouble(self) -> Trouble | None:
         """Only on the root's own host."""
+
+    def member_ran(self, ran: Ran) -> None: ...
 
     def member_done(self) -> None: ...
 
@@ -151,16 +167,21 @@ class Member:
         return bool(self._call and self._call.leads)
 
     def call(self, client: Client, calls: list[RankCall]) -> None:
-        if client not in self.callers.ranks:
+        if not self._queue(client, calls, now := self._now()):
             return
-        if problem := self.callers.queue(client, calls, self.number):
-            self.leave(client, Verdict(problem))
-            return
-        self.attendance.called(self.callers.ranks[client], self._now())
         if self.state is WAITING:
-            self._take_calls()
+            self._take_calls(now, now)
         else:
             self._run_ahead()
+
+    def _queue(self, client: Client, calls: list[RankCall], called_s: float) -> bool:
+        if client not in self.callers.ranks:
+            return False
+        if problem := self.callers.queue(client, calls, self.number):
+            self.leave(client, Verdict(problem))
+            return False
+        self.attendance.called(self.callers.ranks[client], called_s)
+        return True
 
     def leave(self, client: Client, verdict: Verdict) -> None:
         """The verdict's reason says what the client did."""
@@ -365,11 +386,12 @@ class Member:
 
     # A step
 
-    def _take_calls(self) -> None:
+    def _take_calls(self, first_s: float, last_s: float) -> None:
+        """The first and the last of its ranks called at these times."""
         callers = self.callers
         if not callers.open_count:
             return
-        first = self.lookout.open_call(self.number)
+        first = self.lookout.open_call(self.number, first_s)
         if not (calls := callers.complete_call(0)):
             if first:
                 self._uplink.expect()
@@ -380,7 +402,7 @@ class Member:
             self._break(Verdict(str(error), cause=MISMATCH))
             return
         self.state, label = PLANNING, "" if call.tokens else calls[0].label
-        self.history.append(Record(self.number, call.signature, self._now(), label=label))
+        self.history.append(Record(self.number, call.signature, last_s, label=label))
         self._begin()
         # A brief step is over before the root could answer.
         if self.state is not ENDED and not (self.step and self.step.brief and is_alike(call)):
@@ -447,7 +469,7 @@ class Member:
         if self.table.is_closed:
             return
         version, published = step.summary.version, self.history[-1].version
-        fallback = self._fallback = step.summary.fallback or call.key in self.table.borrowed
+        fallback = self._fallback = self._is_fallback(step)
         if not self._tell_clients(lambda client: client.held(self.number, published, fallback)):
             return
         self.state, self.history[-1].held_s = HELD, self._now()
@@ -460,12 +482,18 @@ class Member:
         vote.arrival, vote.size = self.attendance.arrival(), call.size * (call.counts is not None)
         vote = self._vote = self._renewed(vote)
         self._uplink.post(vote, self._shortcut.ways(to_all=not vote.can_reform) if shared else ())
-        if shared and not vote.can_reform:
+        self._await_commit(vote, outgrown)
+
+    def _is_fallback(self, step: AnyStep) -> bool:
+        return step.summary.fallback or self.key in self.table.borrowed
+
+    def _await_commit(self, vote: Vote, outgrown: bool) -> None:
+        if vote.shared and not vote.can_reform:
             self._uplink.expect_soon()
         else:
             self._uplink.expect()
         self._run_ahead()
-        if roster.me and (self._shortcut.is_witness or not vote.can_reform) and not outgrown:
+        if self._roster.me and (self._shortcut.is_witness or not vote.can_reform) and not outgrown:
             self.on_vote(vote)
 
     def is_outgrown_by(self, size: int) -> bool:
@@ -523,6 +551,7 @@ class Member:
         if self.state not in (HELD, CONFIRMED) or not step:
             return
         self._close_step()
+        ran = self._ran(step)
         self.callers.commit(self.number, step.saving)
         step.returned()
         record = self.history[-1]
@@ -538,8 +567,12 @@ class Member:
         self._call = self.step = self._vote = None
         if self.fault:
             self.end(self.fault)
-        else:
-            self._take_calls()
+            return
+        if record.committed_s > record.called_s + limits.NOTED_WAIT_S:
+            self._context.site.short.note_wait(record.committed_s)
+        if ran:
+            self._owner.member_ran(ran)
+        self._take_calls(now := self._now(), now)
 
     def _close_step(self) -> None:
         """Once it has committed, nobody needs more of this host's data."""
@@ -551,9 +584,75 @@ class Member:
         """False if one has gone, which breaks the group."""
         for client in self.callers.ranks:
             if not word(client):
-                self.leave(client, Verdict(client.last_words(), departure=Departure.EXITED))
+                self.lose_client(client)
                 return False
         return True
+
+    def lose_client(self, client: Client) -> None:
+        self.leave(client, Verdict(client.last_words(), departure=Departure.EXITED))
+
+    # Leases to the C
+
+    def _ran(self, step: AnyStep) -> Ran | None:
+        call, vote = self._call, self._vote
+        if not (self._context.site.short.outside and isinstance(step, Step) and step.repeatable):
+            return None
+        if not (call and vote and vote.shared) or self._fallback != self._is_fallback(step):
+            return None
+        packets = self.callers.first_packets()
+        return Ran(call, packets, step.repeatable, self.history[-1], self._fallback)
+
+    def lease_terms(self) -> Terms | None:
+        """None unless its next steps would take the shortcut, by ways with no relay."""
+        table, uplink, can_reform = self.table, self._uplink, self.callers.can_reform
+        if self.state is not WAITING or self._is_waiting() or self.number == self._closed_step:
+            return None
+        if table.is_closed or table.coming or self._table_ready != table.revision:
+            return None
+        to_root, to_others = uplink.ways(), self._shortcut.ways
+        votes_to, to_all = to_root + to_others(not can_reform), to_root + to_others(True)
+        if (uplink.root and not to_root) or any(len(way) != LANE_BYTES for way in to_all):
+            return None
+        head = self._roster.id, self._roster.me, self.number
+        vote = Vote(*head, 0, 0, self._table_ready, 0, 0, True, can_reform, uplink.wary)
+        trips_s = 2 * max(
+            self._context.round_trip_s, uplink.root.round_trip_s if uplink.root else 0
+        )
+        waits_s = limits.LEASED_STEP_S + trips_s, limits.REMINDER_S + trips_s
+        return Terms(vote, self.lookout.goes_on, votes_to, to_all, *waits_s)
+
+    @property
+    def early_votes(self) -> Iterable[Vote]:
+        return self._shortcut.votes_for(self.number)
+
+    def rest(self) -> None:
+        self._uplink.rest()
+
+    def take_step(self, number: int, begun: Begun | None, vote: Vote | None) -> None:
+        """The C has finished the steps before this one, and may have begun it and voted."""
+        if number > self.number:
+            self._shortcut.skip_to(number)
+        self.number, self._exchange.begun, self._vote = number, begun, vote
+
+    def note_leased(self, returned_s: float, leads: bool, began_s: float) -> None:
+        self.attendance.since_s = returned_s
+        self.lookout.note_leased(leads, began_s)
+
+    def take_calls(
+        self, calls: Iterable[tuple[Client, list[RankCall], float]], held_s: float
+    ) -> None:
+        """Those that the C had queued. If it has voted, the clients have been told."""
+        for client, own, called_s in calls:
+            self._queue(client, own, called_s)
+        if times_s := self.attendance.called_s.values():
+            self._take_calls(min(times_s), max(times_s))
+        if self._exchange.begun and self.state is not ENDED:
+            raise TimeweaveError("it could not take over a short step")
+        if (vote := self._vote) and self.step:
+            self.state, self.history[-1].held_s = HELD, held_s
+            self._fallback = self._is_fallback(self.step)
+            self._uplink.post(self._renewed(vote))
+            self._await_commit(vote, outgrown=False)
 
     # The end
 

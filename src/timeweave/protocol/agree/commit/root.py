@@ -11,6 +11,7 @@ from __future__ import annotations
 from collections.abc import Callable, Container, Iterable
 from enum import Enum
 from math import inf
+from typing import Any
 
 from timeweave.protocol.advice import Steering
 from timeweave.protocol.agree import limits
@@ -43,6 +44,8 @@ from timeweave.protocol.exchange.duration import planned_for, planned_share
 from timeweave.protocol.exchange.experts.instalments import AnyStep
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.trouble import SLOW
+from timeweave.protocol.short.lease import Finished
+from timeweave.protocol.short.shapes import Labels
 from timeweave.protocol.telemetry.recent import Record
 from timeweave.protocol.telemetry.stopwatch import Stopwatch, Timeline
 from timeweave.remote.messages import GroupOrders, GroupReport, PlanKey
@@ -412,6 +415,40 @@ class Root:
         else:
             self._tell(self._everyone)
             self._copy_soon(self._lacking)
+
+    # Leases to the C
+
+    @property
+    def may_lease(self) -> bool:
+        """Whether it would share every vote, for as long as it hears nothing but votes."""
+        step = self.round
+        is_between = step.number == self._member.number and not self._confirmations
+        alone = self.versions.may_change or step.number <= self._alone_until or self._retiring
+        return self.phase is RUNNING and is_between and not (alone or step.doomed)
+
+    def take_round(self, number: int, is_shared: bool) -> None:
+        """Calls have returned from the steps before this one."""
+        if number > self.round.number:
+            self._committed, self.round = number - 1, Round(self._roster, number)
+            self._shortcut, self._outgrown = True, False
+            self._reminders.cancel()
+            self.roll.note_commit()
+        self.round.shared = is_shared
+
+    def count_leased(self, labels: Labels, totals: Any, planned_s: float) -> None:
+        """The steps of one shape, as short.h adds them up."""
+        self._stopwatch.count(labels.label or labels.signature, totals, planned_s)
+        busy_s = totals.steps * max(planned_s - self._context.round_trip_s, 0)
+        if self.versions.ran(labels.key, busy_s):
+            self._follow()
+
+    def sample_leased(self, step: Finished) -> None:
+        if len(step.votes) == len(self._everyone):
+            votes = {i: vote for i, (vote, _) in step.votes.items()}
+            held_s = {i: arrived_s for i, (_, arrived_s) in step.votes.items()}
+            called_s = {i: held_s[i] - vote.waited_us / 1e6 for i, vote in votes.items()}
+            timeline = Timeline(votes, called_s, held_s, 0.0, step.planned_s)
+            self._stopwatch.sample(step.record, timeline, step, step.record.committed_s or 0.0)
 
     # Sending
 

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from math import inf
 
 from timeweave.protocol.agree import limits
@@ -52,8 +52,16 @@ class Shortcut:
         votes[vote.source] = vote
         return vote.step == present and len(votes) == self._size and agree(votes.values())
 
+    def votes_for(self, step: int) -> Collection[Vote]:
+        return self._votes.get(step, {}).values()
+
+    def skip_to(self, step: int) -> None:
+        """Every word for the steps before this one has come."""
+        self._votes = {step: self._votes.get(step, {})}
+        self.unheard.clear()
+
     def may_return(self, step: int) -> bool:
-        return need_no_confirming(self._votes.get(step, {}).values(), self._size)
+        return need_no_confirming(self.votes_for(step), self._size)
 
     def forget(self, step: int) -> None:
         votes, self.unheard = self._votes.pop(step, {}), set()

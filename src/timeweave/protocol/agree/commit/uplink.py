@@ -69,11 +69,17 @@ class Uplink:
         """When anything last came from the root, however old it was."""
         return max(self.root.arrived_s, self._ordered_s) if self.root else self._context.now()
 
+    def ways(self) -> list[Way]:
+        """Those that a message takes to the root; none on its own host."""
+        if not (root := self.root):
+            return []
+        spare = root.other_way() if self.awaited or self.wary else None
+        return [*filter(None, (root.way, spare))]
+
     def post(self, message: Datagram, also: Sequence[Way] = ()) -> None:
         """Send to the root, and along other ways too."""
-        if root := self.root:
-            spare = root.other_way() if self.awaited or self.wary else None
-            also, self.awaited = [*filter(None, (root.way, spare)), *also], False
+        if self.root:
+            also, self.awaited = [*self.ways(), *also], False
         else:
             self._to_own_root(message)
         if also:
@@ -126,6 +132,12 @@ class Uplink:
         if not self._owed:
             self._retry_s = timing.HEARTBEAT_S
             self._ask_in(timing.HEARTBEAT_S)
+
+    def rest(self) -> None:
+        """Its member waits for nothing."""
+        if not self._owed:
+            self._retry.cancel()
+            self._asked_s = inf
 
     def heard(self, orders: Orders) -> None:
         self.answered, self._ordered_s = True, self._context.now()

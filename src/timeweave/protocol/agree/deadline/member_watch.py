@@ -54,7 +54,7 @@ class Lookout:
         self._late_s = self._alive_s = inf  # its call's dates
         self._proven_s = -inf  # when the root last knew every host and rank to be alive
         self._is_hurried = False  # by a short timeout
-        self._goes_on = False  # the step is not that call's first
+        self.goes_on = False  # the step is not that call's first
         self._lateness, self.cuts = Lateness(), Cuts(context)
         self.trouble: Trouble | None = None  # found here
         self._root_trouble = root_trouble
@@ -62,13 +62,12 @@ class Lookout:
         self._watch = context.timer(self._look)
         uplink.watcher.on_doubt = lambda: self._watch.ensure(0)
 
-    def open_call(self, number: int) -> bool:
+    def open_call(self, number: int, now: float) -> bool:
         """True if it is the first of this step."""
         if self.called_s is not None:
             return False
-        now = self._context.now()
         self.called_s, self._number = min(now, self._context.carried.called_s), number
-        if not self._goes_on:
+        if not self.goes_on:
             self._alive_s = min(now, self._context.carried.alive_s)
             self._late_s = min(now, self._context.carried.late_s)
         self._is_hurried = self._callers.timeout_s < limits.HURRIED_S
@@ -81,8 +80,14 @@ class Lookout:
 
     def close_call(self, leads: bool = False) -> None:
         """`leads` says that the call has another step."""
-        self._goes_on = leads
+        self.goes_on = leads
         self.called_s = self.step = self.trouble = self._all_called = None
+
+    def note_leased(self, leads: bool, began_s: float) -> None:
+        """Steps have run in C. The last one's call began then, or at 0 if Python saw it begin."""
+        self.close_call(leads)
+        if began_s:
+            self._alive_s = self._late_s = began_s
 
     def note_answer(self, orders: Orders) -> None:
         """It may have waited in a queue, so its times count from when it can first have left."""
@@ -94,7 +99,7 @@ class Lookout:
 
     def _move_dates(self) -> None:
         """A rank that is slow to make a step again, or to make a second, has made its call."""
-        if not (self._goes_on or self._context.carried.all_called):
+        if not (self.goes_on or self._context.carried.all_called):
             self._late_s = max(self._late_s, self._lateness.proven_s)
         self._alive_s = max(self._alive_s, self._proven_s)
 

@@ -1,0 +1,175 @@
+"""The memory that a group shares with the C: fills it for a lease, and reads it afterwards."""
+
+from __future__ import annotations
+
+import ctypes
+import struct
+import weakref
+from array import array
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from math import inf
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from timeweave.protocol.agree.messages import Confirmation, Vote
+from timeweave.protocol.calls import Roster
+from timeweave.protocol.short import library
+from timeweave.protocol.short.host import ShortSteps
+from timeweave.protocol.short.shapes import Shape
+from timeweave.protocol.telemetry.attendance import Arrival
+from timeweave.protocol.telemetry.recent import Record, Sent
+from timeweave.protocol.world import NO_SAVING, Link, Saving
+from timeweave.pump.library import address_of
+from timeweave.pump.pump import Begun, Lane
+from timeweave.pump.tables import LOGGED
+
+_QUEUED = struct.Struct("dq")
+
+
+class Terms(NamedTuple):
+    """What a member's next steps have in common, for as long as nothing in Python changes."""
+
+    vote: Vote  # of the next step, with no tag
+    leads: bool  # that step is not its call's first
+    votes_to: Sequence[Lane]
+    confirmations_to: Sequence[Lane]
+    running_s: float  # as in short.h
+    held_s: float
+
+
+class Finished(NamedTuple):
+    """One of the steps that the C has kept for telemetry."""
+
+    record: Record
+    sent: Sent
+    votes: dict[int, tuple[Vote, float]]  # by host, with when each came
+    planned_s: float
+    busiest_bytes: int
+    saving: Saving = NO_SAVING
+    yielded_s: float = 0.0
+
+
+class Lease:
+    def __init__(
+        self, host: ShortSteps, roster: Roster, witnesses: int, links: Mapping[Link, list[int]]
+    ) -> None:
+        """`links` has each client's ranks."""
+        self._host, self._roster, self.links = host, roster, list(links)
+        own, hosts = roster.ranks(roster.me), len(roster.hosts)
+        c = self.c = library.Lease(hosts, witnesses, len(own), own.start, roster.size)
+        c.decided, c.committed = map(library.form, self.links[0].commit_forms())
+        self._queues = np.empty((len(links), library.QUEUE_BYTES), np.uint8)
+        c.callers, c.caller_count = (library.Caller * len(links))(), len(links)
+        ids = roster.membership.members[roster.me].ranks
+        for index, (link, ranks) in enumerate(links.items()):
+            places = array("q", [rank - own.start for rank in ranks])
+            caller = c.callers[index]
+            caller.descriptor, caller.queue = link.descriptor, address_of(self._queues[index])
+            caller.rank_id, caller.rank_count = ids[places[0]], len(ranks)
+            caller.ranks = places.tobytes()
+        self.counts = np.empty((len(own), 2 * roster.size), np.int64)
+        c.counts = address_of(self.counts)
+        self._logs = np.empty((library.KEPT_STEPS, library.MAX_SENDS), LOGGED)
+        self._lengths = np.empty(self._logs.shape, np.int32)
+        for place, step in enumerate(c.steps):
+            step.votes = (library.Vote * hosts)()
+            step.log, step.lengths = self._logs[place].ctypes.data, self._lengths[place].ctypes.data
+        self.shapes: list[Shape] = []
+        self._views: list[memoryview] = []  # which the C may write to
+        self.first = 0  # the step with which it began
+
+    def fill(self, terms: Terms, shapes: Iterable[Shape]) -> None:
+        """Raises OSError if the world cannot send that way."""
+        c, vote, outside = self.c, terms.vote, self._host.outside
+        assert outside
+        ways = terms.votes_to, terms.confirmations_to
+        targets = (library.Targets(outside.targets(lanes), len(lanes)) for lanes in ways)
+        c.votes_to, c.confirmations_to = targets
+        c.vote = library.Vote(vote.group, vote.source, table_ready=vote.table_ready)
+        c.vote.shared, c.vote.can_reform, c.vote.wary = True, vote.can_reform, vote.wary
+        self.shapes, self.first = list(shapes), vote.step
+        c.shapes = array("L", [ctypes.addressof(shape.c) for shape in self.shapes]).tobytes()
+        c.shape_count, c.running_s, c.held_s = len(self.shapes), terms.running_s, terms.held_s
+        for index, link in enumerate(self.links):
+            caller, table = c.callers[index], array("Q")
+            for number, view in link.used_segments().items():
+                table.extend((number, address_of(view), len(view)))
+                self._views.append(view)
+            caller.segments, caller.segment_count = table.tobytes(), len(table) // 3
+            caller.queued_bytes = 0
+        c.number, c.stage, c.leads, c.due_s = vote.step, library.WAITING, terms.leads, inf
+        c.run = c.tables = None
+        c.call_began_s = c.is_wanted = c.has_lost_frames = 0
+        c.gone = self.step(c.number).number = self.step(c.number + 1).number = -1
+
+    def let_go(self) -> None:
+        """Python has its own hold on the open step's memory."""
+        self.shapes, self._views = [], []
+
+    def step(self, number: int) -> Any:
+        """Its place, which may hold another."""
+        zeros = ((number + 1) & ~number).bit_length() - 1
+        return self.c.steps[min(zeros, library.KEPT_STEPS - 1)]
+
+    def finished(self) -> list[Finished]:
+        """The earliest first."""
+        kept = ((step.number, place) for place, step in enumerate(self.c.steps) if step.committed_s)
+        return [self._finished(place) for number, place in sorted(kept) if number >= self.first]
+
+    def _finished(self, place: int) -> Finished:
+        step = self.c.steps[place]
+        shape, sends = self.shapes[step.shape], step.sends
+        labels, paths = shape.labels, shape.ran.sender.paths
+        times_s = None, step.held_s, step.committed_s
+        head = step.number, labels.signature, step.called_s, labels.version
+        record = Record(*head, *times_s, step.resends, labels.label)
+        frames = self._logs[place, :sends].tobytes(), self._lengths[place, :sends].copy()
+        sent = Sent(step.sent_bytes, paths.fabric.topology, paths.paths, step.committed_s, *frames)
+        votes = {} if self._roster.me else self.votes(step.number)
+        return Finished(record, sent, votes, shape.c.planned_s, step.busiest_bytes)
+
+    def votes(self, number: int) -> dict[int, tuple[Vote, float]]:
+        step = self.step(number)
+        votes = (step.votes[host] for host in self._hosts_in(step.voters * (step.number == number)))
+        return {vote.source: (_vote_of(vote), vote.arrived_s) for vote in votes}
+
+    def confirmations(self) -> list[Confirmation]:
+        step = self.step(number := self.c.number)
+        hosts = self._hosts_in(step.confirmers * (step.number == number))
+        return [Confirmation(self._roster.id, host, number) for host in hosts]
+
+    def _hosts_in(self, bits: int) -> Iterator[int]:
+        return (host for host in range(bits.bit_length()) if bits >> host & 1)
+
+    def packets(self) -> Iterator[tuple[float, int, int, bytes]]:
+        """Each open call's: when it counts from, its place in its queue, and its caller's index."""
+        for index, room in enumerate(self._queues):
+            queue, at, place = room[: self.c.callers[index].queued_bytes].tobytes(), 0, 0
+            while at < len(queue):
+                called_s, length = _QUEUED.unpack_from(queue, at)
+                at += _QUEUED.size + length
+                yield max(called_s, self.c.returned_s), place, index, queue[at - length : at]
+                place += 1
+
+    def begun(self) -> Begun | None:
+        """The open step's run."""
+        c, host = self.c, self._host
+        if not c.run:
+            return None
+        step = self.step(c.number)
+        is_whole, shape = c.stage >= library.HELD, self.shapes[step.shape]
+        begun = Begun(c.run, c.serial, step.sends, is_whole, bool(c.has_lost_frames), shape)
+        if c.tables:
+            weakref.finalize(begun, _free, host.native, host.c, c.tables).atexit = False
+        return begun
+
+
+def _free(native: ctypes.CDLL, host: Any, tables: int) -> None:
+    native.short_free(ctypes.addressof(host), tables)
+
+
+def _vote_of(it: Any) -> Vote:
+    head = it.group, it.source, it.step, it.tag, it.balance, it.table_ready, it.waited_us
+    flags = bool(it.shared), bool(it.can_reform), bool(it.wary)
+    return Vote(*head, it.last_rank, *flags, Arrival(*it.arrival), it.size)
