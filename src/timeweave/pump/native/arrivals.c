@@ -104,7 +104,7 @@ static void take(Pump *pump, Channel *channel, const uint8_t *back, const Head *
     if (!slot || slot->verdict == BEING_READ) return;
     Receipt receipt = {.arrived_s = arrived_s, .first = (uint16_t)(head->piece + count - head->label.count), .verdict = slot->verdict};
     bool answers = head->label.count, is_news = !slot->verdict;
-    if (!slot->verdict && piece_count(head) == 1) {
+    if (!slot->verdict && piece_count(head) == count && (count == 1 || stride == head->piece_bytes)) {
         receipt.verdict = deliver(pump, channel, head, bytes, arrived_s);
     } else if (!slot->verdict) {
         Partial *partial = partial_for(pump, slot, head);

@@ -58,6 +58,7 @@ typedef struct {
     size_t datagram_bytes, bytes;
     union { Label label; Head head; Receipt receipt; }; /* of the first */
     Buffer *body, *rest;                                /* the message that its pieces are of, or NULL */
+    Run *run;                                           /* in whose buffers they lie, or NULL */
 } Burst;
 
 /* With the lock held. */

@@ -51,6 +51,15 @@ static bool follows(const Head *first, int count, const Head *next) {
            next->label.message == first->label.message && next->length == first->length && next->piece_bytes == first->piece_bytes;
 }
 
+/* A message that comes in one burst is put together on the stack, which is in this core's cache. */
+static void arrive_whole(Pump *pump, const uint8_t *back, const Head *head, int count, const uint8_t *bytes, size_t stride,
+                         double arrived_s) {
+    _Alignas(64) uint8_t whole[UINT16_MAX];
+    for (int i = 0; i < count; i++)
+        memcpy(whole + i * head->piece_bytes, bytes + (size_t)i * stride, (size_t)pieces_bytes(head->length, head->piece_bytes, i, 1));
+    pieces_arrive(pump, back, head, count, whole, head->piece_bytes, arrived_s);
+}
+
 void spray_receive(Pump *pump, const uint8_t *back, const uint8_t *bytes, size_t length, size_t datagram_bytes,
                    double arrived_s) {
     for (size_t at = 0, stride = datagram_bytes ? datagram_bytes : length; at < length;) {
@@ -63,7 +72,10 @@ void spray_receive(Pump *pump, const uint8_t *back, const uint8_t *bytes, size_t
             if (!read_piece(pump, bytes + at, LESSER(stride, length - at), &next) || !follows(&head, count, &next)) break;
             head.label.count = next.label.count;
         }
-        if (is_piece) pieces_arrive(pump, back, &head, count, first + sizeof head, stride, arrived_s);
+        if (!is_piece) continue;
+        bool is_whole = count > 1 && !head.piece && count * head.piece_bytes >= (int)head.length && head.length <= UINT16_MAX;
+        if (is_whole && __atomic_load_n(&pump->most_threads, __ATOMIC_RELAXED)) arrive_whole(pump, back, &head, count, first + sizeof head, stride, arrived_s);
+        else pieces_arrive(pump, back, &head, count, first + sizeof head, stride, arrived_s);
     }
 }
 

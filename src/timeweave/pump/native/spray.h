@@ -198,6 +198,9 @@ static inline double within(double value, double least, double most) { return fm
 static inline bool is_same(Draw a, Draw b) { return a.end == b.end && a.port == b.port; }
 static inline bool is_accepted(const Channel *channel) { return channel->id & 1; }
 
+/* Its payload is still in a rank's buffer, which may be read only while its send is wanted and keeps its run busy. */
+static inline bool message_lies_in_rank(const Message *message) { return message->rest && message->rest->lender == message->body; }
+
 /* Of so many pieces from this one on. */
 static inline int pieces_bytes(int length, int piece_bytes, int first, int count) {
     return LESSER(count * piece_bytes, length - first * piece_bytes);

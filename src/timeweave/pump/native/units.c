@@ -81,6 +81,7 @@ static int most_pieces(const Spray *spray, const Message *message) {
 /* NULL if its channel is silent. A message's units are of about one size. */
 static Unit *cut_fresh(Pump *pump, Message *message) {
     if (message->channel->silent_s) return message_queue(message, &message->channel->waiting), NULL;
+    if (message_lies_in_rank(message) && !message_is_wanted(pump, message)) return message_end(pump, message), NULL;
     int left = message->piece_count - message->next, most = most_pieces(pump->spray, message);
     int units = (left + most - 1) / most;
     Unit *unit = unit_new(message, message->next, (left + units - 1) / units);
@@ -164,6 +165,9 @@ static void launch(Pump *pump, Unit *unit, Burst *burst, double now_s) {
     };
     message->body->borrowers++;
     if (message->rest) message->rest->borrowers++;
+    if (!message_lies_in_rank(message)) return;
+    Header header = header_of(message->body->bytes);
+    (burst->run = send_named(pump, &header)->run)->busy++;
 }
 
 bool spray_is_ready(const Pump *pump) {
@@ -193,7 +197,10 @@ int spray_take(Pump *pump, Burst *bursts, int most) {
 }
 
 void spray_sent(Pump *pump, Burst *bursts, int count) {
-    for (int i = 0; i < count; i++) buffer_give(pump, bursts[i].body), buffer_give(pump, bursts[i].rest);
+    for (Burst *burst = bursts; burst < bursts + count; burst++) {
+        buffer_give(pump, burst->body), buffer_give(pump, burst->rest);
+        if (burst->run) run_leave(pump, burst->run);
+    }
 }
 
 /* Hearing */
