@@ -30,6 +30,7 @@ from timeweave.remote.rendezvous import name_ranks
 
 VARYING_KEY = "all-to-all varying"
 MIN_BLOCK_BYTES = 16
+NAMED = 8  # in a list for a person
 _WIDENED = " widened x"  # in the key of a reduction whose partial sums are wider than its elements
 _NO_FEEDS = (memoryview(b""),) * 2
 
@@ -73,8 +74,10 @@ def signature_with_counts(signature: str) -> str:
     return re.sub(r"\d+ bytes in and \d+ out\)$", "with counts)", signature)
 
 
-def abridge(names: Sequence[str], most: int = 8) -> str:
-    return ", ".join(names[:most]) + (f" and {len(names) - most} more" if len(names) > most else "")
+def abridge(names: Sequence[str], most: int = NAMED, count: int = 0) -> str:
+    """`count` is of all, if these are only the first."""
+    more = max(count, len(names)) - most
+    return ", ".join(names[:most]) + (f" and {more} more" if more > 0 else "")
 
 
 def mismatch(signatures: Iterable[tuple[Iterable[int], str]]) -> str:

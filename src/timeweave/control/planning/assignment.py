@@ -547,7 +547,7 @@ class Assignments:
 
     def _coordinate(self, name: str) -> None:
         served = self.served.get(name)
-        if served is None or not served.needs:
+        if served is None or not self._cluster.topology.index.keys() >= set(served.hosts):
             self.coordinators.remove(name)
             return
         links = union(need.links for need in served.needs.values())

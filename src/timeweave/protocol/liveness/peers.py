@@ -35,7 +35,7 @@ from timeweave.protocol.liveness.processes import Processes, Rank
 from timeweave.protocol.liveness.search import WaySearch, avoiding
 from timeweave.protocol.liveness.tempo import USUAL, Tempo, Tempos
 from timeweave.protocol.liveness.timers import Clock, Timer
-from timeweave.protocol.liveness.trouble import Trouble, shift
+from timeweave.protocol.liveness.trouble import Trouble, abridged, shift
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Path
 from timeweave.pump.tables import LANE_BYTES
@@ -155,6 +155,26 @@ class Peer:
     def _is_crowded(self) -> bool:
         return self._host_count > timing.MANY_HOSTS
 
+    @property
+    def _crowd_gap_s(self) -> float:
+        most_s = timing.RETRY_HEARTBEATS * self._tempos.briskest.heartbeat_s
+        return min(self._host_count * timing.RETRY_S_A_HOST, most_s) * self._is_crowded
+
+    @property
+    def retry_gap_s(self) -> float:
+        """The least between two tries of a root that has left one unanswered, or answers late.
+
+        A wide group's may only be behind, and then all members' tries would put it further behind.
+        """
+        is_slow = self._doubted or self.round_trip_s > timing.PING_WAIT_S
+        return self._crowd_gap_s if self._rooted and is_slow else 0.0
+
+    @property
+    def _is_behind(self) -> bool:
+        """Whether it is a wide group's root whose answers keep coming, but late."""
+        is_late = self._rooted and self.round_trip_s > timing.PING_WAIT_S
+        return bool(is_late) and self._now() < self.arrived_s + 2 * self._crowd_gap_s
+
     def beware(self) -> None:
         """A message to or from it has been lost."""
         self.wary_s = self._now() + timing.WARY_S
@@ -186,7 +206,7 @@ class Peer:
 
     def doubt(self) -> None:
         """A step waits, and a question by the present way has had no answer."""
-        if not self._doubted and self._now() > self._pinged_s + self.gap_s:
+        if not self._doubted and self._now() > self._pinged_s + max(self.gap_s, self.retry_gap_s):
             self._pinging = True
             self._wait_s = timing.URGENT_PING_WAIT_S / 2 + self.round_trip_s
             self._send_pings()
@@ -227,7 +247,8 @@ class Peer:
     def _interval_s(self) -> float:
         tempo = self._tempos.briskest
         if self._rooted:
-            return min(max(tempo.heartbeat_s, self.gap_s), timing.LONGEST_RETRY_S)
+            usual_s = min(max(tempo.heartbeat_s, self.gap_s), timing.LONGEST_RETRY_S)
+            return max(usual_s, self.retry_gap_s)
         return max(tempo.heartbeat_s, 2 * self.gap_s) + tempo.ping_wait_s
 
     def _measure_gap(self) -> None:
@@ -299,16 +320,20 @@ class Peer:
 
     def _on_ping_timer(self) -> None:
         """A late agent first reads what has come, or a root would search for ways to everybody."""
-        is_late = self._is_crowded and self._peers.clock.late_s > timing.HICCUP_S
+        clock, gap_s = self._peers.clock, self._crowd_gap_s
+        if not self._rooted and self._now() < min(clock.behind_s, self.arrived_s + gap_s) + gap_s:
+            self._ping.set(gap_s / 2)  # its members ask less often while it is behind
+            return
+        is_late = self._is_crowded and clock.late_s > timing.HICCUP_S
         self._has_listened = is_late and not self._has_listened
         if self._has_listened:
-            self._ping.set(min(self._peers.clock.late_s, self._tempos.briskest.ping_wait_s))
+            self._ping.set(min(clock.late_s, self._tempos.briskest.ping_wait_s))
         else:
             self._send_pings()
 
     def _send_pings(self) -> None:
         peers, now = self._peers, self._now()
-        if self._pinging:
+        if self._pinging and not self._is_behind:
             self._note_unanswered(now)
         self._pinging, self._pinged_s, doubts = True, now, peers.doubts(self.watchers)
         trips = [self.search.trip]
@@ -321,7 +346,7 @@ class Peer:
         longest_s = self._tempos.briskest.ping_wait_s + min(self.round_trip_s, timing.PING_WAIT_S)
         self._wait_s = min(2 * self._wait_s, longest_s)
         self._measure_gap()
-        self._ping.set(max(self._wait_s, self.gap_s))
+        self._ping.set(max(self._wait_s, self.gap_s, self.retry_gap_s))
         due = {tempo for tempo in self._tempos if now > self.heard_s + tempo.warn_s} - self._warned
         self._warned |= due
         for watcher, tempo in list(self.watchers.items()) if due else ():
@@ -397,7 +422,7 @@ class Peers:
                 groups.setdefault(trouble, []).append(watcher.group)
         if not ranks and not groups:
             return None
-        troubles = [(shift(trouble, -now), its) for trouble, its in groups.items()]
+        troubles = [(shift(abridged(trouble), -now), its) for trouble, its in groups.items()]
         return Doubts([(rank, at_s - now) for rank, at_s in ranks.items()], troubles)
 
     def _reassure(self) -> None:

@@ -16,6 +16,7 @@ class Clock:
         self.now, self.after = world.now, world.after
         self.woke_s = -inf  # from its latest stall
         self.late_s = 0.0  # of the timer that ran last
+        self.behind_s = -inf  # when one last was very late
         self._waking_s = timing.WAKING_S
         self._hiccups = deque([(-inf, 0.0)], timing.HICCUPS)  # when each ended, and its length
 
@@ -36,6 +37,8 @@ class Clock:
         """An agent that keeps stalling must not put off every deadline for ever."""
         now = self.now()
         self.late_s = now - planned_s
+        if self.late_s > timing.BEHIND_S:
+            self.behind_s = now
         if (late_s := now - max(planned_s, self._hiccups[-1][0])) > timing.HICCUP_S:
             self._hiccups.append((now, late_s))
         if now > max(planned_s, self.woke_s) + timing.STALL_S:

@@ -13,7 +13,7 @@ from math import inf
 import msgspec
 
 from timeweave.model.cause import Cause
-from timeweave.protocol.liveness.timing import MOST_SLACK_S
+from timeweave.protocol.liveness.timing import MOST_SLACK_S, NAMED_HOSTS
 
 SLOW, SILENT = Cause("slow"), Cause("silent")
 CUT = Cause("slow", links=("?",))  # no queue explains a deafness; clients get the links' real names
@@ -44,6 +44,13 @@ def shift(trouble: Trouble, by_s: float, lag_s: float = 0.0) -> Trouble:
     """The same trouble on another clock, told by a message that may have taken `lag_s`."""
     since_s, slack_s = trouble.since_s + by_s, trouble.slack_s + lag_s
     return msgspec.structs.replace(trouble, since_s=since_s, slack_s=slack_s)
+
+
+def abridged(trouble: Trouble) -> Trouble:
+    """For a heartbeat. The root's verdict names them all."""
+    if len(trouble.blamed) <= NAMED_HOSTS:
+        return trouble
+    return msgspec.structs.replace(trouble, blamed=trouble.blamed[:NAMED_HOSTS])
 
 
 def most_telling(troubles: Sequence[Trouble | None]) -> Trouble | None:

@@ -15,7 +15,7 @@ from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.deadline.reasons import is_surely_silent, lost_ranks, so_far
 from timeweave.protocol.agree.messages import Absence, Orders, Reminder, Status, Summons, Table
-from timeweave.protocol.calls import abridge
+from timeweave.protocol.calls import NAMED, abridge
 from timeweave.protocol.datagrams import Datagram
 from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness import timing
@@ -60,6 +60,7 @@ class Roll:
         self._wary_s = -inf  # until when a hash may have put any member's way on a dead link
         self._cut_off_s = -inf  # when it last heard fewer than half of the hosts
         self.outnumbered_s = -inf  # and when most of them last were among the silent
+        self._is_new = True  # until its first commit
         self._late: set[int] = set()  # those that have answered it twice
 
     def note(self, status: Status, arrived_s: float, step: int) -> bool:
@@ -127,6 +128,7 @@ class Roll:
 
     def note_commit(self) -> None:
         """All have called, and all data has come."""
+        self._is_new = False
         self.absent.clear()
         self._deaf.clear()
         self._gone.clear()
@@ -151,6 +153,9 @@ class Roll:
         """To the other hosts among these, with the table for those that lack it."""
         revision, seen = table.revision if table else 0, self._seen
         others = [position for position in positions if position]
+        if len(seen) > timing.MANY_HOSTS and self._is_new and not orders.verdict:
+            # A way to each would take long to find, and each brings one as it greets the root.
+            others = [position for position in others if self._serials[position]]
         if behind := [position for position in others if seen[position] < revision]:
             others = [position for position in others if seen[position] >= revision]
             self._post(behind, msgspec.structs.replace(orders, table=table))
@@ -345,7 +350,7 @@ class Roll:
         return Trouble(since_s, for_s, reason, blamed, lag_s, cause)
 
     def _name(self, positions: list[int]) -> str:
-        return abridge([self._roster.name(position) for position in positions])
+        return abridge([self._roster.name(i) for i in positions[:NAMED]], count=len(positions))
 
     def relax(self) -> None:
         for peer in self._peers.values():

@@ -174,4 +174,4 @@ class Uplink:
         if root and self._context.now() > max(self._asked_s, root.answered_s) + wait_s:
             root.doubt()
         self._retry_s = min(2 * self._retry_s, max(self.gap_s, round_trip_s))
-        self._ask_in(self._retry_s)
+        self._ask_in(max(self._retry_s, root.retry_gap_s if root else 0.0))

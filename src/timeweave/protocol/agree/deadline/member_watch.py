@@ -266,10 +266,11 @@ class Lookout:
         if waited_s > timeout_s - limits.TELLING_S and heard and settled:
             names = f"{name_ranks(roster.ranks(0))} on host {roster.hosts[0]}"
             return late_ranks(names, roster.membership.members[0].ranks, self._number, timeout_s)
+        root, gap_s = self._uplink.root, limits.SUMMONS_S * (not self._is_hurried)
         if (
-            self._uplink.root
-            and waited_s > limits.WATCH_S
-            and now > self._summoned_s + limits.SUMMONS_S * (not self._is_hurried)
+            root
+            and waited_s > max(limits.WATCH_S, self._context.patience_s)
+            and now > self._summoned_s + max(gap_s, root.retry_gap_s)
         ):
             self._summoned_s = now
             self._uplink.summon()

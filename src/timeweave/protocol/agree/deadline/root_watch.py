@@ -58,10 +58,11 @@ class Watch:
         self._assessed_s, self._told_s = -inf, inf  # the second is the oldest date not yet denied
         self._lost_s = -inf  # when a host or a rank last seemed lost
         self._paused_s = -inf  # and when one surely stood still
+        self._rested_s = -inf  # from its last look at all members, which in a wide group is long
         self._stopped = False
 
     def look_now(self) -> None:
-        self._timer.set(0)
+        self._timer.set(min(max(self._rested_s - self._context.now(), 0), self._context.watch_s))
 
     def look_soon(self) -> None:
         self._timer.ensure(limits.WATCH_S)
@@ -75,7 +76,9 @@ class Watch:
         """For the heartbeats, which must tell of it even if this agent has only just woken."""
         context = self._context
         fresh_s = timing.URGENT_PULSE_S if self._root.is_awaited else timing.STALL_S
-        stale = not self._stopped and context.now() > self._assessed_s + fresh_s
+        stale = not self._stopped and context.now() > max(
+            self._assessed_s + fresh_s, self._rested_s
+        )
         if stale and (self._trouble or not context.peers.calm):
             self._assess(context.now())
         return self._trouble
@@ -105,6 +108,9 @@ class Watch:
             # What came while this agent stood still is too old to put a date forward.
             trouble = worst([trouble, replace(self._trouble, limit_s=inf)])
         self._trouble, self._assessed_s = trouble, now
+        self._rested_s = now + min(
+            (self._context.now() - now) / timing.LOOKING_SHARE, timing.STALL_S
+        )
         if self._loss:
             self._lost_s = now
         if self._trouble:
