@@ -32,6 +32,7 @@ from benchmarks.service import LocalService
 from timeweave import CollectiveError, connect  # loaded here, and not in each rank
 
 LIMIT_S = 120.0  # for each stage
+LATER_STEPS = 5
 TRIES = 3  # of a step
 REST_S = 6.0  # between two faults
 # The signal, and whether it goes to a whole rack's worth of hosts. The last that are left get it.
@@ -48,11 +49,21 @@ class Outcome(msgspec.Struct):
 
     connected_s: float
     first_step_s: float
-    reformed_s: list[float]  # these two after each fault
+    later_step_s: float  # the mean of the next LATER_STEPS
+    error_s: list[float]  # these three after each fault
+    reformed_s: list[float]
     good_step_s: list[float]
     leader_s: float  # the controllers' processor time, in all
     messages: int  # in which agents asked for their ranks
     lone_requests: int  # that ranks made of a controller themselves
+    roles: dict[str, tuple[float, int]]  # processor seconds since the start, and private MiB
+
+
+def _use(pid: int) -> np.ndarray:
+    ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    rows = (row.split() for row in Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines())
+    private_kib = sum(int(row[1]) for row in rows if row[0].startswith("Private_"))
+    return np.array([sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK"), private_kib / 1024])
 
 
 def _rank(number: int, place: dict, gates: Sequence[int], news: int) -> NoReturn:
@@ -72,12 +83,16 @@ def _rank(number: int, place: dict, gates: Sequence[int], news: int) -> NoReturn
         say("connected")
         step()
         say("first step")
+        for _ in range(LATER_STEPS):
+            step()
+        say("later steps")
         for fault, gate in enumerate(gates[1:]):
             os.read(gate, 1)
             for _ in range(TRIES - 1):
                 with contextlib.suppress(CollectiveError):
                     step()
                     break
+                say(f"error {fault}")
                 group.reform()
                 say(f"reformed {fault}")
             else:
@@ -156,26 +171,37 @@ def run(
             pids.append(pid)
         news.last_s("started", size)
 
+        roles = {"leader": service.processes[service.status().leader].pid, "root": pids[0]}
+        roles |= {"agent": pids[len(names) // 2 + 1], "rank": pids[len(names) + size // 2]}
+        before_s = {role: _use(pid)[0] for role, pid in roles.items()}
         start_s, processor_s = time.monotonic(), service.processor_s()
         os.write(openers[0], bytes(size))
         times_s = [news.last_s(event, size) - start_s for event in ("connected", "first step")]
-        left, reformed_s, good_s = len(names), list[float](), list[float]()
+        times_s.append((news.last_s("later steps", size) - start_s - times_s[1]) / LATER_STEPS)
+        left, error_s, reformed_s, good_s = len(names), list[float](), list[float](), list[float]()
         for number, (sent, is_rack) in enumerate(FAULTS[fault] for fault in faults):
             time.sleep(REST_S * bool(number))
             before, left, start_s = left, left - (servers if is_rack else 1), time.monotonic()
             for pid in (*pids[left:before], *pids[len(names) :][left * ranks : before * ranks]):
                 os.kill(pid, sent)
             os.write(openers[1 + number], bytes(size))
-            for event, found_s in ("good step", good_s), ("reformed", reformed_s):
+            for event, found_s in (
+                ("good step", good_s),
+                ("reformed", reformed_s),
+                ("error", error_s),
+            ):
                 found_s.append(round(news.last_s(f"{event} {number}", left * ranks) - start_s, 2))
         leader_s = round(service.processor_s() - processor_s, 2)
         routes = "/v1/agents/line joins", "/v1/groups/join"
+        used = {role: _use(pid) - (before_s[role], 0) for role, pid in roles.items()}
         return Outcome(
             *(round(each, 2) for each in times_s),
+            error_s,
             reformed_s,
             good_s,
             leader_s,
             *map(service.requests, routes),
+            {role: (round(float(it[0]), 2), round(it[1])) for role, it in used.items()},
         )
 
 
