@@ -76,6 +76,16 @@ def _pods_training() -> tuple[Topology, Json]:
     return topology, job | {"steps": 1, "faults": _fail(topology, "p2spine1", 0)}
 
 
+def _pods_target() -> tuple[Topology, Json]:
+    """The same bytes in 1,280 groups, as each of a server's ranks sums with its own replicas."""
+    topology, job = _pods_training()
+    experts, sums = job["groups"]
+    sums = {key: sums[key] for key in ("name", "collective", "hosts")}
+    sums |= {"size": 32 * MIB, "ranks_per_group": 16, "stride": 1024}
+    faults = _fail(topology, "p2spine1", 0) + _fail(topology, "p5r3a p5spine0", 1, 0.25)
+    return topology, {"groups": [experts, sums], "steps": 2, "faults": faults}
+
+
 def _sites_training() -> tuple[Topology, Json]:
     topology = with_wear(fabrics.sites(16, 16, 3200, 500), SITES_SEED)
     return topology, training(topology, 8)
@@ -90,6 +100,7 @@ JOBS: dict[str, Callable[[], tuple[Topology, Json]]] = {
     "small-rails": _small_rails,
     "small-sites": _small_sites,
     "pods-training": _pods_training,
+    "pods-target": _pods_target,
     "sites-training": _sites_training,
     "sites-5ms": partial(_far_sites, 5),
     "sites-20ms": partial(_far_sites, 20),
