@@ -169,7 +169,9 @@ class Simulation:
         """By group, with the counts of that step."""
         calls, draw = self._scene.calls, self._draw(step)
         if isinstance(calls, Mix):
-            return {call.name: call.workload for call in calls.at(draw).calls}
+            return {
+                call.name: Routed.of(call, draw) or call.workload for call in calls.at(draw).calls
+            }
         if tokens := self._scene.tokens:
             return Routed.by_group(calls, tokens, draw)
         if calls.matrix is not None:

@@ -9,9 +9,11 @@ from functools import cached_property
 import numpy as np
 
 from benchmarks.simulated.ranks import Calls, counted, untouched
+from timeweave.bench.mixes import tokens_of
 from timeweave.bench.tokens import Tokens
 from timeweave.client.experts.routing import GATHERED_BYTES, LEAST_ROOM_BYTES, room_for
 from timeweave.model.experts import copies
+from timeweave.model.mix import Call
 from timeweave.model.routing import ROUTED_AT, Routing, busiest_host, record_type
 from timeweave.model.workload import Workload
 from timeweave.protocol.calls import RankCall
@@ -27,6 +29,14 @@ class Routed:
     workload: Workload
     targets: np.ndarray  # the ranks that each token chose
     combine: bool
+
+    @staticmethod
+    def of(call: Call, step: int) -> Routed | None:
+        """Of one group among several, if it has experts."""
+        if not (tokens := tokens_of(call)):
+            return None
+        targets = tokens.placement(len(call.ranks))[tokens.ids(step, np.arange(len(call.ranks)))]
+        return Routed(call.workload, targets.astype(np.uint16), call.combines)
 
     @staticmethod
     def by_group(job: Workload, tokens: Tokens, step: int) -> dict[str, Routed]:

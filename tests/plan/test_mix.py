@@ -136,7 +136,6 @@ def test_dispatches_among_groups_cross_to_each_rack_once(tmp_path):
     assert json.loads(run("verify", file, "--json"))["ratio"] >= 1
     assert load_plan(file)[0].schedules[-2].workload.domains == (0, 0, 2, 2)
     assert "is from tokens" in run("explain", file) and "bound_s" in run("place", job, "--json")
-    assert "a dispatch among groups cannot be timed" in run("bench", job, "--size", "1MiB")
 
 
 def test_a_dispatch_has_no_gateways_without_room_and_its_bound_stays(tmp_path):

@@ -32,11 +32,15 @@ def among(workload: Workload, hosts: Collection[str]) -> Workload:
     """What is left of a call when only these hosts are. Each pair of ranks sends what it did."""
     kept = np.isin(workload.hosts, [workload.topology.index[host] for host in hosts])
     ranks, size = np.flatnonzero(np.repeat(kept, workload.ranks)), workload.size
+    if workload.experts and len(ranks):
+        size = workload.experts.size(len(ranks))
+    elif size:
+        size = size // sum(workload.ranks) * len(ranks)
     return replace(
         workload,
         hosts=tuple(np.array(workload.hosts)[kept].tolist()),
         ranks=tuple(np.array(workload.ranks)[kept].tolist()),
-        size=size and size // sum(workload.ranks) * len(ranks),
+        size=size,
         matrix=None if workload.matrix is None else workload.matrix[np.ix_(ranks, ranks)],
     )
 

@@ -20,6 +20,8 @@ from timeweave.bench.senders import (
     bind_torch,
     saving_of,
 )
+from timeweave.bench.token_senders import TokenCall
+from timeweave.bench.tokens import TokenPayload
 from timeweave.client.group import Group
 from timeweave.errors import CollectiveError, OutcomeUnknown
 
@@ -32,7 +34,7 @@ Errors = list[CollectiveError]
 class Payloads(Payload):
     """Those of a process's calls, by each one's place in the mix. Each call may fail alone."""
 
-    def __init__(self, parts: dict[int, Payload]) -> None:
+    def __init__(self, parts: Mapping[int, Payload | TokenPayload]) -> None:
         self.parts = parts
         self.failed: set[int] = set()
 
@@ -40,6 +42,9 @@ class Payloads(Payload):
         self.failed.clear()
         for number, part in self.parts.items():
             part.prepare(step, seed + number * CALL_SEEDS)
+        self.gather_outs()
+
+    def gather_outs(self) -> None:
         self.outs = [out for part in self.parts.values() for out in part.outs]
 
     def wrong_bytes(self) -> int:
@@ -60,19 +65,25 @@ class MixSender(TimeweaveSender):
         spec, whole = self._spec, self.group
         allocate = np.empty if spec.plain_arrays else whole.empty
         rank_of = {member: rank for rank, member in enumerate(whole.members)}
-        self._groups, parts = {}, {}
+        self._groups, parts = {}, dict[int, Payload | TokenPayload]()
         for number, call in enumerate(spec.calls):
             left = [place for place, member in enumerate(call.ranks) if member in rank_of]
             ranks = [rank_of[call.ranks[place]] for place in left]
             if ranks and (group := whole.subgroup(ranks, call.name)):
                 own = [left[rank] for rank in group.ranks]
                 self._groups[number] = group
-                parts[number] = Payload(call.traffic, own, left, allocate)
+                parts[number] = (
+                    TokenPayload(tokens, np.array(left), group.ranks, call.traffic.payload)
+                    if (tokens := call.traffic.tokens)
+                    else Payload(call.traffic, own, left, allocate)
+                )
         self.payload = Payloads(parts)
 
     def _bind(self) -> Callable[[], Any]:
         starts = {
-            number: bind(self._groups[number].start, part, self._spec.reproducible)
+            number: TokenCall(self._groups[number], part).bind()
+            if isinstance(part, TokenPayload)
+            else bind(self._groups[number].start, part, self._spec.reproducible)
             for number, part in self.payload.parts.items()
         }
         return partial(self._each, starts)
@@ -85,7 +96,8 @@ class MixSender(TimeweaveSender):
                 results[number] = action()
             except CollectiveError as error:
                 errors.append(error)
-                if not isinstance(error, OutcomeUnknown):
+                has_tokens = isinstance(self.payload.parts[number], TokenPayload)
+                if has_tokens or not isinstance(error, OutcomeUnknown):  # those return nothing
                     self.payload.failed.add(number)
         return results, errors
 
@@ -93,6 +105,7 @@ class MixSender(TimeweaveSender):
         started, refused = self._call()
         receipts, failed = self._each({number: it.wait for number, it in started.items()})
         return_s = time.monotonic()
+        self.payload.gather_outs()
         if errors := refused + failed:
             raise errors[0]
         fallback = any(receipt.fallback for receipt in receipts.values())
@@ -118,5 +131,6 @@ class TorchMixSender(TorchSender):
         starts = [
             bind_torch(self._torch, part, group=self._groups[number], async_op=True)
             for number, part in self.payload.parts.items()
+            if isinstance(part, Payload)
         ]
         return lambda: [work.wait() for work in [start() for start in starts]]

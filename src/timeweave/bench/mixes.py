@@ -11,9 +11,12 @@ import numpy as np
 from timeweave.bench.bounds import Bounds, among, on_rates, partial_sum_width
 from timeweave.bench.messages import GroupCall
 from timeweave.bench.payload import Traffic, element_type, scaled
+from timeweave.bench.tokens import Tokens
 from timeweave.model.documents import require
+from timeweave.model.experts import Experts
 from timeweave.model.mix import Call, Mix
 from timeweave.model.workload import Workload
+from timeweave.model.workload_checks import check_workload
 
 # So large a job's prices take minutes a step. Its tightest cut is a bound too, and no kinder.
 CUTS_FROM_HOSTS = 512
@@ -26,9 +29,13 @@ def _size(workload: Workload) -> int:
     return int(workload.matrix.sum()) // len(workload.matrix)
 
 
-def _refuse_dispatches(mix: Mix) -> None:
-    for call in mix.calls:
-        require(not call.workload.experts, f"{call.kind}: a dispatch among groups cannot be timed")
+def _with_experts(workload: Workload, experts: Experts) -> Workload:
+    size = experts.size(sum(workload.ranks))
+    return check_workload(replace(workload, experts=experts, size=size))
+
+
+def tokens_of(call: Call) -> Tokens | None:
+    return Tokens.of(call.workload, 0, call.combines) if call.workload.experts else None
 
 
 def whole_job(mix: Mix) -> Workload:
@@ -40,7 +47,6 @@ def whole_job(mix: Mix) -> Workload:
 
 def scaled_mix(mix: Mix, size: int) -> Mix:
     """The first call at about this size, and the others in proportion."""
-    _refuse_dispatches(mix)
     factor = size / max(_size(mix.calls[0].workload), 1)
 
     def whole(amount: int, unit: int) -> int:
@@ -48,6 +54,13 @@ def scaled_mix(mix: Mix, size: int) -> Mix:
 
     def scaled_call(call: Call) -> Call:
         old, skew = _size(call.workload), call.skew
+        if experts := call.workload.experts:
+            experts = msgspec.structs.replace(experts, tokens=whole(experts.tokens, 1))
+            return replace(call, workload=_with_experts(call.workload, experts))
+        if call.workload.matrix is not None:
+            matrix = call.workload.matrix * (factor / WIDEST_ELEMENT_BYTES)
+            matrix = np.ceil(matrix).astype(np.int64) * WIDEST_ELEMENT_BYTES
+            return replace(call, workload=check_workload(replace(call.workload, matrix=matrix)))
         if skew is None:
             new = whole(old, WIDEST_ELEMENT_BYTES * len(call.ranks))
         else:  # as many tokens, so that the counts stay as uneven
@@ -60,8 +73,7 @@ def scaled_mix(mix: Mix, size: int) -> Mix:
 
 
 def check_runs(mix: Mix, dtype: str) -> None:
-    _refuse_dispatches(mix)
-    for call in mix.calls:
+    for call in (it for it in mix.calls if not it.workload.experts):  # tokens have their own type
         width = element_type(call.workload, dtype).itemsize
         require(
             not call.skew or call.skew.token_bytes % width == 0,
@@ -74,8 +86,9 @@ def group_calls(mix: Mix, folder: Path, dtype: str, payload: str) -> tuple[Group
     calls = []
     for number, call in enumerate(mix.calls):
         (own := folder / f"call{number}").mkdir()
-        traffic = Traffic.of(call.workload, False, own, dtype, payload)
-        traffic = msgspec.structs.replace(traffic, skew=call.skew)
+        tokens = tokens_of(call)
+        traffic = Traffic.of(call.workload, False, own, "" if tokens else dtype, payload)
+        traffic = msgspec.structs.replace(traffic, skew=call.skew, tokens=tokens)
         hosts = tuple(mix.topology.names[host] for host in call.workload.hosts)
         calls.append(GroupCall(call.name, call.ranks, hosts, traffic))
     return tuple(calls)
@@ -98,15 +111,12 @@ class JointBounds(Bounds):
         self._mix = replace(mix, calls=tuple(map(as_sent, mix.calls)))
 
     def _solve(self, hosts: tuple[str, ...], rate: np.ndarray, step: int) -> float:
-        from timeweave.plan.forest.cuts import divisions, tightest_cut
-        from timeweave.plan.mix.prices import mix_bound_s
+        from timeweave.plan.mix.prices import cuts_bound_s, mix_bound_s
 
         like = on_rates(replace(self._mix.calls[0].workload, topology=self.workload.topology), rate)
         mix = self._mix.at(step).changed(topology=like.topology, avoid_links=like.avoid_links)
         mix = mix if len(hosts) == len(mix.hosts) else _among(mix, hosts)
-        if len(hosts) >= CUTS_FROM_HOSTS and mix.workloads:
-            return tightest_cut(mix.workloads, divisions(mix.workloads[0])).time_s
-        return mix_bound_s(mix)
+        return (cuts_bound_s if len(hosts) >= CUTS_FROM_HOSTS else mix_bound_s)(mix)
 
 
 def _among(mix: Mix, hosts: tuple[str, ...]) -> Mix:

@@ -73,6 +73,8 @@ class Bench:
         if self.mix and baseline not in ("gloo", "torch"):
             return "it has no groups"
         parts = [call.workload for call in self.mix.calls] if self.mix else [self.workload]
+        if self.mix and any(each.experts for each in parts):
+            return "it has no dispatch among groups"
         return max(baselines.why_not(baseline, each, shaped, self.dtype) for each in parts)
 
 
@@ -98,7 +100,10 @@ def _buffer_bytes(workload: Workload) -> int:
         return 2 * int(workload.matrix.sum())
     assert workload.size is not None
     ranks = sum(workload.ranks)
-    return workload.size * (2 * ranks if workload.collective == "all-to-all" else ranks + 1)
+    copies = 1 + (workload.experts.top_k if workload.experts else 0)
+    return (
+        copies * workload.size * (2 * ranks if workload.collective == "all-to-all" else ranks + 1)
+    )
 
 
 def check_fits(bench: Bench) -> None:
@@ -112,7 +117,6 @@ def check_fits(bench: Bench) -> None:
         needed = _buffer_bytes(workload)
     if workload.experts:
         require(not bench.dtype, "--dtype: the rows of a dispatch or a combine have their own")
-        needed *= 1 + workload.experts.top_k
     needed *= 1 + bench.plain_arrays
     memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     require(

@@ -5,7 +5,7 @@ from __future__ import annotations
 import time
 from collections.abc import Callable
 from functools import partial
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 
@@ -15,6 +15,51 @@ from timeweave.client.experts.rows import sum_type
 from timeweave.client.group import Group
 from timeweave.client.session.pending import Receipt
 from timeweave.errors import CollectiveError
+
+
+class TokenCall:
+    """One group's dispatch or combine among others' calls. A combine's dispatch is untimed."""
+
+    def __init__(self, group: Group, payload: TokenPayload) -> None:
+        self._group, self._payload = group, payload
+
+    def bind(self) -> Callable[[], TokenCall]:
+        """What starts it. Every rank must bind its groups in the same order."""
+        if not self._payload.tokens.combine:
+            return self._start_dispatch
+        try:
+            self._start_dispatch().wait()
+        except CollectiveError as error:
+            return partial(_fail, str(error))
+        return partial(self._start_combine, _results_in_place(self._payload))
+
+    def wait(self) -> Receipt:
+        returned = self._pending.wait()
+        if self._is_combining:
+            self._payload.outs = returned
+        else:
+            rows, ids, weights, self._handle = returned
+            self._payload.outs = rows + ids + weights
+        return self._handle.receipt
+
+    def _start_dispatch(self) -> TokenCall:
+        given, start = self._payload, self._group.start
+        self._pending = start.dispatch(given.x, given.ids, given.weights, placement=given.placement)
+        self._is_combining = False
+        return self
+
+    def _start_combine(self, results: list[np.ndarray]) -> TokenCall:
+        self._pending, self._is_combining = self._group.start.combine(results, self._handle), True
+        return self
+
+
+def _results_in_place(payload: TokenPayload) -> list[np.ndarray]:
+    """The experts' results, in the rows that a dispatch has just returned."""
+    results = payload.results()
+    shared, payload.outs = payload.outs[: len(results)], []
+    for rows, result in zip(shared, results, strict=True):
+        rows[...] = result
+    return shared
 
 
 class TokenSender(TimeweaveSender):
@@ -39,15 +84,11 @@ class TokenSender(TimeweaveSender):
     def _bind(self) -> Callable[[], Any]:
         if not self.payload.tokens.combine:
             return self._dispatch
-        results = self.payload.results()
         try:
             self._dispatch()
         except CollectiveError as error:
             return partial(_fail, str(error))
-        shared, self.payload.outs = self.payload.outs[: len(results)], []
-        for rows, result in zip(shared, results, strict=True):
-            rows[...] = result
-        return partial(self._combine, shared)
+        return partial(self._combine, _results_in_place(self.payload))
 
     def run(self) -> Outcome:
         try:
@@ -144,5 +185,5 @@ class PlainSender(TokenSender):
         return [each[: count * size_bytes] for each, count in zip(buffers, rows, strict=True)]
 
 
-def _fail(reason: str) -> None:
+def _fail(reason: str) -> NoReturn:
     raise CollectiveError(reason)

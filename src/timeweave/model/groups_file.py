@@ -6,7 +6,7 @@ import re
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import Literal
+from typing import Literal, cast
 
 import msgspec
 import numpy as np
@@ -26,11 +26,12 @@ from timeweave.model.workload_checks import check_workload
 
 MAX_SKEW = 10.0
 DISPATCH_KEYS = "experts, top_k, tokens and token_bytes"
+AS_PLANNED = dict.fromkeys(("dispatch", "combine", "send"), "all-to-all")
 _RANGE = re.compile(r"\s*(\d{1,9})(?:\s*-\s*(\d{1,9}))?\s*", re.ASCII)
 
 
 class GroupsEntry(msgspec.Struct, forbid_unknown_fields=True):
-    collective: Literal[Collective, "dispatch"]
+    collective: Literal[Collective, "dispatch", "combine", "send"]
     name: str | None = None
     ranks: str | list[int] | None = None
     hosts: str | list[str] | None = None
@@ -71,15 +72,16 @@ def mix_of(job: Workload, entries: Sequence[GroupsEntry], folder: Path) -> Mix:
     for number, (kind, entry) in enumerate(zip(kinds, entries, strict=True)):
         with naming(f"groups[{number}]"):
             require(not name_problem(kind) and "/" not in kind, "name: use plain text with no /")
-            twins: dict[int | bytes, Workload] = {}
+            twins: dict[bytes, Workload] = {}  # by their hosts, and the order of their ranks
             for position, members in enumerate(_groups(entry, job, host_of)):
                 require(len(calls) < MAX_CALLS, f"more than the limit of {MAX_CALLS:,} groups")
-                key = position if entry.matrix else np.sort(host_of[members]).tobytes()
+                key = host_of[members].tobytes() + np.argsort(members).tobytes()
                 if (workload := twins.get(key)) is None:
                     workload = twins[key] = _workload(entry, job, host_of, members, folder)
                 skew = _skew(entry, workload, seed=len(calls))
                 ranks = tuple(sorted(members.tolist()))
-                calls.append(Call(kind, f"{kind}/{position}", ranks, workload, skew))
+                combines = entry.collective == "combine"
+                calls.append(Call(kind, f"{kind}/{position}", ranks, workload, skew, combines))
     moved = sum(_bytes_between_hosts(call.workload) * len(call.workload.hosts) for call in calls)
     require(moved <= MAX_TOTAL_BYTES, "groups: together they pass the limit of 2^60 bytes")
     return Mix(job.hosts, job.ranks, tuple(calls))
@@ -155,8 +157,13 @@ def _workload(
     with naming("size"):
         size = None if entry.size is None else parse_size(entry.size)
     experts, routing = None, (entry.experts, entry.top_k, entry.tokens)
-    if entry.collective == "dispatch":
-        require(size is None and matrix is None, "a dispatch takes no size and no matrix")
+    if entry.collective == "send":
+        require(size is not None and matrix is None, "a send takes a size, and no matrix")
+        matrix, size = _sends(entry, host_of[members], size or 0)[np.ix_(order, order)], None
+    if entry.collective in ("dispatch", "combine"):
+        require(
+            size is None and matrix is None, f"a {entry.collective} takes no size and no matrix"
+        )
         experts = experts_of(*routing, entry.token_bytes, entry.skew)
         size = experts.size(len(members))
     else:
@@ -165,7 +172,7 @@ def _workload(
     return check_workload(
         replace(
             job,
-            collective="all-to-all" if entry.collective == "dispatch" else entry.collective,
+            collective=cast(Collective, AS_PLANNED.get(entry.collective, entry.collective)),
             hosts=tuple(job.hosts[seat] for seat in seats),
             ranks=tuple(ranks.tolist()),
             size=size,
@@ -174,6 +181,15 @@ def _workload(
             experts=experts,
         )
     )
+
+
+def _sends(entry: GroupsEntry, hosts: np.ndarray, size: int) -> np.ndarray:
+    """A pipeline's bytes: from each rank to the next, or to the same rank of the next host."""
+    require(len(hosts) <= MAX_MATRIX_RANKS, f"send: the limit is {MAX_MATRIX_RANKS:,} ranks")
+    require(size <= MAX_TOTAL_BYTES // len(hosts), "size: the limit is 2^60 bytes over all ranks")
+    counts = np.unique(hosts, return_counts=True)[1] if entry.hosts_per_group else np.ones(1, int)
+    require(counts.min() == counts.max(), "send: its hosts must have equally many ranks")
+    return np.eye(len(hosts), k=int(counts[0]), dtype=np.int64) * size
 
 
 def _skew(entry: GroupsEntry, workload: Workload, seed: int) -> Skew | None:

@@ -36,6 +36,7 @@ class Call:
     ranks: tuple[int, ...]  # the job's ranks that take part, ascending
     workload: Workload  # with a skew, its counts are the expected ones, which are even
     skew: Skew | None = None
+    combines: bool = False  # with experts: results return, on the schedule that their tokens take
 
     def at(self, step: int) -> Call:
         """The call with the counts of that step."""
