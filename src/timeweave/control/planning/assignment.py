@@ -172,7 +172,8 @@ class Assignments:
                 need.weighed_copies = need.copies
         if job and job.rebalanced != (era := (self._epoch, self.reshared_s)):
             part = cluster.factors * self.division.job_shares(name) / cluster.settings.slowdown
-            for plan in overdrawn(job.needs.values(), cluster.topology.rate * part):
+            rate, has_dead_links = cluster.topology.rate * part, not cluster.factors.all()
+            for plan in overdrawn(job.needs.values(), rate, has_dead_links):
                 plans[plan.key], job.rebalanced = replace(plans[plan.key], rough=True), era
             self.update()
 

@@ -69,18 +69,23 @@ def loads_of(needs: Iterable[Need], links: int) -> dict[Kind, np.ndarray]:
     return loads
 
 
-def overdrawn(needs: Collection[Need], rate: np.ndarray) -> list[Plan]:
+def overdrawn(needs: Collection[Need], rate: np.ndarray, has_dead_links: bool) -> list[Plan]:
     """The plans on links that one kind's calls, each at its own pace, fill past the job's `rate`.
 
-    Each flow fits, but repairs and their ends leave a job with parts of several flows. An unused
-    share harms nobody, and is no reason to replan a group that no fault has touched.
+    Each flow fits, but repairs and their ends leave a job with parts of several flows. With dead
+    links, all count at the slowest one's pace, as the coordinator will have them end together.
+    A repair allows for that, so the groups that a fault has not touched keep their schedules.
     """
-    totals: dict[Kind, np.ndarray] = {}
-    plans = [it.plan for it in needs if it.plan and it.valid and it.plan.facts.most_load_s]
-    for plan in plans:
-        (links, sent), kind = plan.facts.link_bytes, kind_of(plan.demand)
-        if kind not in totals:
-            totals[kind] = np.zeros(len(rate))
-        totals[kind][links] += sent / plan.facts.most_load_s
-    over = {kind: total > SHARE_GAIN * rate for kind, total in totals.items()}
-    return [it for it in plans if over[kind_of(it.demand)][it.facts.used].any()]
+    kinds: dict[Kind, list[Plan]] = {}
+    for need in needs:
+        if need.plan and need.valid and need.plan.facts.most_load_s:
+            kinds.setdefault(kind_of(need.demand), []).append(need.plan)
+    found: list[Plan] = []
+    for plans in kinds.values():
+        least_s = max(plan.facts.most_load_s for plan in plans) * has_dead_links
+        paces = np.zeros(len(rate))
+        for facts in (plan.facts for plan in plans):
+            paces[facts.link_bytes.at] += facts.link_bytes.values / max(facts.most_load_s, least_s)
+        over = paces > SHARE_GAIN * rate
+        found += (plan for plan in plans if over[plan.facts.used].any())
+    return found
