@@ -8,7 +8,10 @@ import pytest
 
 from tests.control.conftest import ScriptedService
 from tests.control.test_groups import used_links
+from tests.plan.test_service_flows import bridged
+from timeweave.control.groups import running
 from timeweave.control.planning import batches, loop
+from timeweave.control.state.cluster import ClusterState
 from timeweave.control.state.demands import request_for
 from timeweave.errors import InputError
 from timeweave.model.experts import Experts
@@ -18,7 +21,7 @@ from timeweave.protocol.cutter import SliceCutter
 from timeweave.protocol.slices import Slice
 from timeweave.remote.admin import GroupRequest, JobInfo
 from timeweave.remote.connection import Refused
-from timeweave.remote.messages import PlanKey
+from timeweave.remote.messages import PlanKey, Registration
 from timeweave.verify import verify
 
 SIZE = 1 << 20
@@ -133,6 +136,25 @@ def test_a_slow_link_gets_less_of_the_flow(service):
     service.report([link], 0.25)
     after = sum(service.schedule(it).link_bytes for it in versions(service, roots))
     assert after[link] < 0.4 * before[link]
+
+
+def test_idle_hosts_relay_for_a_flow_until_they_are_drained(tmp_path, monkeypatch):
+    def senders():
+        return {
+            host for it in versions(service, roots) for host in service.schedule(it).send_source
+        }
+
+    monkeypatch.setattr(ClusterState, "notice_silence", lambda _: None)
+    monkeypatch.setattr(running, "LIVE_FOR_S", np.inf)
+    with ScriptedService(tmp_path, bridged()).running() as service:
+        for host in service.hosts:
+            service.call("POST", "/v1/agents", Registration(host, 1, "127.0.0.1", 1))
+        roots = start(service, TOKENS, [service.hosts[first:8:2] for first in range(2)])
+        roots += start(service, SUMS, [service.hosts[first:8:4] for first in range(4)])
+        assert senders() == set(range(10))
+        service.command("drain", "h8")
+        assert senders() == set(range(10)) - {8}
+        assert {service.schedule(it).method for it in versions(service, roots)} == {"joint paths"}
 
 
 def test_a_group_that_needs_a_relay_is_solved_alone(service):

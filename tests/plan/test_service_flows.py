@@ -9,6 +9,7 @@ import pytest
 from benchmarks import clusters, fabrics
 from tests.graphs import COLLECTIVES, KINDS, random_workload
 from tests.plan.test_joint import call
+from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload_file import load_calls
 from timeweave.plan.forest.groups import GroupCall, plan_groups
 from timeweave.plan.mix.planner import plan_mix
@@ -44,7 +45,6 @@ def test_sums_that_would_overfill_their_envoys_get_smaller_pieces_and_still_cros
     assert cramped_s < 1.05 * roomy_s < fullest_s(sums, [0], 0)[0] / 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="agents get no outside relays")
 def test_the_services_flow_on_a_dragonfly_is_nearly_as_quick_as_plans(tmp_path):
     topology = fabrics.dragonfly(8, 4, 4)
     (tmp_path / "workload.json").write_text(json.dumps(fabrics.training(topology, 8)))
@@ -103,3 +103,48 @@ def test_any_groups_get_valid_schedules_and_so_they_do_from_those_after_a_fault(
                 held = schedule.workload.topology.relay_buffer[list(schedule.workload.hosts)]
                 assert (held <= calls[number].rooms).all()
             calls = list(after_a_fault(rng, calls, schedules))
+
+
+def bridged():
+    """Two racks on a thin trunk, and two idle hosts that have a port in each."""
+    hosts = tuple(Host(f"h{number}") for number in range(10))
+    ports = [(n, n // 4) for n in range(8)] + [(n, rack) for n in (8, 9) for rack in (0, 1)]
+    links = *(Link(f"h{n}", f"leaf{rack}", 100) for n, rack in ports), Link("leaf0", "leaf1", 50)
+    return Topology(hosts, links, (Switch("leaf0"), Switch("leaf1")))
+
+
+def over_the_bridges(collective, shunned=(), previous=(None, None), topology=None):
+    groups = ([0, 1, 4, 5], [2, 3, 6, 7])
+    workloads = [call(topology or bridged(), collective, hosts, 64 << 20) for hosts in groups]
+    rooms = workloads[0].topology.relay_buffer[:4] // 4
+    calls = [GroupCall(it, 0, rooms, old) for it, old in zip(workloads, previous, strict=True)]
+    schedules = list(plan_groups(calls, {}, Options(streamed=True), shunned).schedules.values())
+    assert all(verify(it).ratio >= 1 - 1e-6 for it in schedules)
+    return schedules, (sum(it.link_bytes for it in schedules) / workloads[0].rate).max()
+
+
+@pytest.mark.parametrize("collective", COLLECTIVES)
+def test_idle_hosts_relay_for_a_job_unless_they_are_shunned(collective):
+    helped, helped_s = over_the_bridges(collective)
+    assert 2 * helped_s < over_the_bridges(collective, shunned=(8, 9))[1]
+    again, _ = over_the_bridges(collective, previous=helped)
+    for before, after in zip(helped, again, strict=True):
+        assert np.allclose(before.link_bytes, after.link_bytes, rtol=0.02)
+    senders = np.concatenate(
+        [it.send_source for it in over_the_bridges(collective, (8,), helped)[0]]
+    )
+    assert 9 in senders and 8 not in senders
+
+
+def test_a_guest_adds_up_no_terms():
+    for each in over_the_bridges("reduce-scatter")[0]:
+        heads = each.workload.topology.head[each.route_links[each.route_offsets[1:] - 1]]
+        terms = np.c_[each.send_chunk, heads[each.send_route]]
+        assert len(passed := terms[terms[:, 1] >= 8]) == len(np.unique(passed, axis=0)) > 0
+
+
+@pytest.mark.parametrize("collective", COLLECTIVES)
+def test_hosts_with_tiny_buffers_are_no_guests(collective):
+    topology = clusters.with_small_buffers(bridged(), 100)
+    schedules, _ = over_the_bridges(collective, topology=topology)
+    assert all(it.send_source.max() < 8 for it in schedules)

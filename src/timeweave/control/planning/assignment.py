@@ -220,7 +220,7 @@ class Assignments:
         return offer.after(need.plan.facts) if need.plan else offer
 
     def joint_bases(self, needs: list[Need]) -> dict[Need, Basis]:
-        """One flow passes through no outsider, so all of its calls can have the same factors."""
+        """One flow is told which hosts to shun, so all of its calls can have the same factors."""
         basis = self.flow_basis(needs[0].demand, self.division.job_shares(needs[0].job))
         return {it: replace(basis, no_relay=self.reaches.of(it.demand).spared) for it in needs}
 

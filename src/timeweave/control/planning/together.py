@@ -41,6 +41,7 @@ class Batch:
         self.needs = sorted(bases, key=lambda it: (repr(kind_of(it.demand)), it.demand.hosts))
         self.bases, self._starts, self.rooms = bases, starts, rooms
         self._text, self._slowdown = cluster.text, cluster.settings.slowdown
+        self._shunned = cluster.shunned_hosts()
         wiring, first = cluster.topology.wiring, next(iter(bases))
         replaced = {plan.demand for plan in starts.values() if plan}  # earlier generations' too
         others = (it for it in job if it not in bases and it.demand not in replaced)
@@ -71,4 +72,5 @@ class Batch:
             {kinds[kind]: load.tobytes() for kind, load in self._kept.items()},
             budget_s,
             second_look,
+            self._shunned,
         )

@@ -201,6 +201,10 @@ class ClusterState:
     def is_live(self, host: str) -> bool:
         return host in self._catalog.agents and host not in self._silent
 
+    def shunned_hosts(self) -> tuple[int, ...]:
+        """The silent and the drained, which relay for no group that they are outside."""
+        return tuple(np.flatnonzero(self._shunned).tolist())
+
     def poor_relays(self, members: Collection[str]) -> list[int]:
         """The silent hosts outside a group, and the drained ones in it, whose ports stay open."""
         index, poor = self.topology.index, self._is_silent.copy()

@@ -42,10 +42,13 @@ def joint_facts_of(
 ) -> Facts:
     """Its certificate holds only for its share, which a replan may move. So all its links count."""
     facts, link_bytes = facts_of(schedule, verdict, buffers, rooms), schedule.link_bytes
+    takes = schedule.workload.topology.relay_buffer > 0
+    if rooms:  # its guests only pass terms on, which takes nothing from other groups' sums
+        takes &= schedule.workload.in_job
     return msgspec.structs.replace(
         facts,
         packed_worth=facts.packed_load,
-        packed_buffers=pack_sparse(buffers * (schedule.workload.topology.relay_buffer > 0)),
+        packed_buffers=pack_sparse(buffers * takes),
         packed_bytes=pack_roughly(link_bytes),
         most_link_bytes=float(link_bytes.max()),
         most_load_s=float((link_bytes[facts.used] / schedule.workload.rate[facts.used]).max()),

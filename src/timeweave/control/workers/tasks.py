@@ -55,6 +55,7 @@ class Together(msgspec.Struct, tag=True):
     kept: dict[int, bytes]  # by kind, what its other calls put on each link, as float64
     budget_s: float  # with none, the schedules are fallbacks
     second_look: bool  # a call whose schedule would hardly change keeps the one that it has
+    shunned: tuple[int, ...] = ()  # hosts that relay for no group that they are outside
 
 
 class Vet(msgspec.Struct, tag=True):

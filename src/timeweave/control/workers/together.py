@@ -28,7 +28,7 @@ def solve_together(task: tasks.Together) -> tasks.Drafts:
     calls = {number: _call(call, shared) for number, call in enumerate(task.calls)}
     moving = [number for number, call in calls.items() if not call.workload.moves_nothing]
     kept = {kind: np.frombuffer(load) for kind, load in task.kept.items()}
-    found, ratio = plan_groups([calls[number] for number in moving], kept, options)
+    found, ratio = plan_groups([calls[number] for number in moving], kept, options, task.shunned)
 
     cut_short = options.cut_short.is_set()
     fallback = not task.budget_s or (cut_short and ratio > FALLBACK_RATIO)

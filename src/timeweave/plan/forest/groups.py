@@ -18,7 +18,7 @@ from timeweave.model.share import Amounts, Share
 from timeweave.model.workload import Workload
 from timeweave.plan.forest import tuning
 from timeweave.plan.forest.cuts import tightest_cut
-from timeweave.plan.forest.planner import Flow, shallow_flow, thread_pool
+from timeweave.plan.forest.planner import Flow, agents_flow, thread_pool
 from timeweave.plan.forest.proofs import Proof
 from timeweave.plan.forest.rules import with_rules
 from timeweave.plan.forest.search import NeedsRelay
@@ -41,14 +41,20 @@ class Planned(NamedTuple):
 
 
 def plan_groups(
-    calls: Sequence[GroupCall], kept: Mapping[int, np.ndarray], options: Options
+    calls: Sequence[GroupCall],
+    kept: Mapping[int, np.ndarray],
+    options: Options,
+    shunned: Sequence[int] = (),
 ) -> Planned:
-    """`kept` has, by kind, the bytes that the job's other calls put on each link."""
+    """`kept` has, by kind, the bytes that the job's other calls put on each link.
+
+    The `shunned` hosts relay for no group that they are outside.
+    """
     left = dict(enumerate(calls))
     with thread_pool() as threads:
         while left:
             try:
-                schedules, ratio = _plan(list(left.values()), kept, options, threads)
+                schedules, ratio = _plan(list(left.values()), kept, shunned, options, threads)
             except NeedsRelay as error:
                 options.say(f"{len(error.calls)} groups will be solved alone, since {error}")
                 left = {n: left[n] for place, n in enumerate(left) if place not in error.calls}
@@ -58,7 +64,11 @@ def plan_groups(
 
 
 def _plan(
-    groups: Sequence[GroupCall], kept: Mapping[int, np.ndarray], options: Options, threads: Executor
+    groups: Sequence[GroupCall],
+    kept: Mapping[int, np.ndarray],
+    shunned: Sequence[int],
+    options: Options,
+    threads: Executor,
 ) -> tuple[list[Schedule], float]:
     shared, copies = groups[0].workload, [group.copies for group in groups]
     nothing = np.zeros(len(shared.rate))
@@ -73,13 +83,20 @@ def _plan(
         for workload, it in zip(workloads, groups, strict=True)
     ]
     proof = Proof(workloads, options, copies, load, threads)
+    guests = np.ones(len(shared.in_job), bool)
+    guests[list(shunned)] = False
     while True:
-        flow = shallow_flow(calls, proof, options, threads)
+        flow = agents_flow(calls, guests, proof, options, threads)
         whole_s = flow.time_s()
         flow = Flow.of([_fitted(sends, whole_s) for sends in flow.sends], load)
         whole_s = flow.time_s()
         if not any(over := [_overfills(sends, whole_s) for sends in flow.sends]):
             break
+        straight = (_holds_no_sums(call) for call, it in zip(calls, over, strict=True) if it)
+        if guests.any() and any(straight):
+            options.say("no host outside a group relays for it, for want of relay buffers")
+            guests[:] = False
+            continue
         options.say(f"{sum(over)} groups send their sums straight, for want of relay buffers")
         calls = [call.sent_straight() if it else call for call, it in zip(calls, over, strict=True)]
     loads = {kind: kept.get(kind, nothing).copy() for kind in numbers}
@@ -105,14 +122,22 @@ def _without_cramped_relays(call: GroupCall) -> Workload:
     return replace(workload, no_relay=tuple(sorted({*workload.no_relay, *cramped})))
 
 
-def _held_by(schedule: Schedule) -> np.ndarray:
-    """The room that a schedule on its share needs on each of its own hosts."""
-    return schedule.workload.topology.relay_buffer[list(schedule.workload.hosts)]
+def _offered(sends: Sends) -> np.ndarray:
+    """For each host, the room that a call may fill. The pump bounds what is only passed on."""
+    workload, rooms = sends.workload, sends.workload.topology.relay_buffer.copy()
+    if workload.collective == "reduce-scatter" or workload.experts:
+        rooms[list(workload.hosts)] = sends.call.rooms
+    return rooms
 
 
 def _overfills(sends: Sends, time_s: float) -> bool:
-    is_summed = sends.later and sends.workload.collective == "reduce-scatter"
-    return bool(is_summed and (_held_by(sends.schedule(time_s)) > sends.call.rooms).any())
+    holds = sends.has_guests or (sends.later and sends.workload.collective == "reduce-scatter")
+    held = sends.schedule(time_s).workload.topology.relay_buffer if holds else 0
+    return bool(holds and (held > _offered(sends)).any())
+
+
+def _holds_no_sums(call: Call) -> bool:
+    return call.workload.collective != "reduce-scatter" or not call.passes_on.any()
 
 
 def _fitted(sends: Sends, time_s: float) -> Sends:
@@ -130,16 +155,17 @@ def _on_its_share(
 
     The faster it runs, the more pieces wait at its envoys. They are known to fit in `whole_s`.
     """
-    call, (links, own), room = sends.workload, sends.load, group.rooms
+    call, (links, own) = sends.workload, sends.load
     topology, hosts = call.topology, np.array(call.hosts)
     rates = Amounts(links, topology.rate[links] * (own * group.copies / load[links]))
     time_s = float((own / rates.values).max())
     while time_s < whole_s and _overfills(sends, time_s):
         time_s = min(tuning.ROOM_SLOWING * time_s, whole_s)
     schedule = sends.schedule(time_s)
-    holds = _held_by(schedule).any() or len(set(call.domains)) < len(hosts)
-    taken = np.argsort(hosts)[: len(hosts) * holds]
-    rooms = Amounts(hosts[taken], room[taken])
+    holds = schedule.workload.topology.relay_buffer > 0
+    if call.collective == "reduce-scatter" or call.experts:
+        holds[hosts] = holds[hosts].any() or len(set(call.domains)) < len(hosts)
+    rooms = Amounts(taken := np.flatnonzero(holds), _offered(sends)[taken])
     workload = replace(schedule.workload, topology=Share.of(topology, rates, rooms))
     certificate = tightest_cut([workload], parts).certificate(workload)
     return replace(schedule, workload=replace(workload), certificate=certificate)

@@ -46,6 +46,14 @@ class Sends:
     def __len__(self) -> int:
         return len(self._sends)
 
+    @property
+    def has_guests(self) -> bool:
+        """Whether a host passes on bytes that are neither its own nor for it."""
+        relays = self._sends["relay"][self._sends["relay"] >= 0]
+        return bool(len(relays)) and (
+            self.workload.collective == "all-to-all" or not self.workload.in_job[relays].all()
+        )
+
     def repeated(self, repeats: int) -> Sends:
         is_same = repeats == self.repeats or not self.later
         return self if is_same else Sends(self._strands, self._own, repeats, self.options)

@@ -23,6 +23,13 @@ class Shape(NamedTuple):
     has_deputies: bool = False
     is_free: bool = False  # any host may relay, and pieces may be of a few bytes
     least_s: float = 0.0  # about what the cuts need for such trees, if that is known
+    guests: np.ndarray | None = (
+        None  # without `is_free`: by host, whether it may relay for any call
+    )
+
+    @property
+    def has_guests(self) -> bool:
+        return self.is_free or self.guests is not None
 
     def hops_of(self, call: Call, parts: Sequence[np.ndarray]) -> int:
         """A call that has no use for envoys stays direct, and so loses no time to its pipeline."""
@@ -30,7 +37,7 @@ class Shape(NamedTuple):
         if self.is_free:
             return self.most_hops
         if call.workload.collective == "all-to-all":
-            return 1
+            return 1 + (self.has_guests and not call.workload.experts)
         if self.has_deputies:
             return self.most_hops
         return 1 + sum(_splits(parts[level], hosts) for level in self.envoys)

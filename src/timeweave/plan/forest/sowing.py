@@ -47,7 +47,10 @@ def sown(
         first, (start, stop) = strands.count, strands.streams.first[number : number + 2]
         layer = layers.of_call[number]
         is_pair, members = workload.collective == "all-to-all", len(workload.hosts)
-        new = _inherit(strands, number, place, previous) if previous else np.arange(stop - start)
+        seats = int(np.clip(0 if is_pair else members // 2, *tuning.SEATS)) * shape.has_guests
+        new = np.arange(stop - start)
+        if previous:
+            new = _inherit(strands, number, place, previous, shape.guests, seats)
         root, _, size, grains = (column[start + new] for column in strands.streams[1:])
         wanted = size * (copies / (thin_rate * layers.aims_s[layer] * tuning.FIRST_PART))
         parts = 2 ** np.ceil(np.log2(wanted.clip(1, tuning.MOST_GRAINS))).astype(np.int64)
@@ -57,7 +60,6 @@ def sown(
             spread = np.minimum(ports[root], tuning.SPREAD_ROUTES * ports[root] // (members - 1))
             parts = -(-parts // spread.clip(1)) * spread.clip(1)
         stream, turn, first_grain, count = _evenly(grains, parts)
-        seats = int(np.clip(0 if is_pair else members // 2, *tuning.SEATS)) * shape.is_free
         added = strands.sow(number, Seedlings(new[stream], first_grain, count), place, seats)
         records = strands.records
         records["layer"][first:] = layer
@@ -86,11 +88,18 @@ def _evenly(grains: np.ndarray, parts: np.ndarray) -> tuple[np.ndarray, ...]:
     return stream, turn, first, stop - first
 
 
-def _inherit(strands: Strands, number: int, place: np.ndarray, before: Schedule) -> np.ndarray:
+def _inherit(
+    strands: Strands,
+    number: int,
+    place: np.ndarray,
+    before: Schedule,
+    guests: np.ndarray | None,
+    seats: int,
+) -> np.ndarray:
     """Sow a call's strands as its previous schedule has them, and return the streams that it lacks.
 
     A hop keeps its parent if both hosts are still in the call, and its route if that still works.
-    Planting does the rest.
+    A tree keeps its guests if it keeps all of its hops, and their routes. Planting does the rest.
     """
     call, streams = strands.calls[number], strands.streams
     workload, own = call.workload, slice(*streams.first[number : number + 2])
@@ -102,35 +111,66 @@ def _inherit(strands: Strands, number: int, place: np.ndarray, before: Schedule)
     first, stop = (np.rint(end * part).astype(np.int64) for end in ends)
     kept = np.flatnonzero((stream >= 0) & (stop > first))
     added = strands.sow(
-        number, Seedlings(stream[kept], first[kept], (stop - first)[kept]), place, 0
+        number, Seedlings(stream[kept], first[kept], (stop - first)[kept]), place, seats
     )
     if not len(added):
         return np.arange(count)
 
     records = strands.records[added[0] :]
     start, members = records["first"][0], records["members"][0]
-    parent = strands.parent[start : strands.nodes].reshape(len(added), members)
-    routes = strands.routes[start : strands.nodes].reshape(len(added), members, -1)
-    parent[:], routes[:, :, 0] = records["root"][:, None], binding.NO_LINK
+    host, parent, passes_on = (
+        it[start : strands.nodes].reshape(len(added), -1)
+        for it in (strands.host, strands.parent, strands.passes_on)
+    )
+    routes = strands.routes[start : strands.nodes].reshape(*host.shape, -1)
+    parent[:, :members], routes[:, :, 0] = records["root"][:, None], binding.NO_LINK
     row = np.full(len(stream), -1)
     row[kept] = np.arange(len(kept))
-    row, route = row[before.send_chunk], before.send_route
+    sends = np.flatnonzero(row[before.send_chunk] >= 0)
+    row, route = row[before.send_chunk[sends]], before.send_route[sends]
     hosts = route_ends(workload.topology, before.route_offsets, before.route_links)
     inner, outer = (end[route] for end in (hosts[::-1] if summed else hosts))
-    root = streams.root[records["stream"]][row]
+    rows = _rows(before, workload.rate, strands.width)[route]
     if workload.collective == "all-to-all":
-        is_kept = (inner == root) & (outer == streams.target[records["stream"]][row])
-        inner, outer = np.zeros_like(inner), np.ones_like(outer)
+        near, far = np.where(inner == host[row, 0], 0, -1), np.where(outer == host[row, 1], 1, -1)
     else:
-        node, relays = np.full(len(place), -1), np.zeros(len(place), bool)
-        node[strands.host[start : start + members]] = np.arange(members)
-        relays[list(workload.hosts)] = call.passes_on & (before.method == METHOD)
-        is_kept = ((inner == root) | relays[inner]) & (node[outer] >= 0)
-        inner, outer = node[inner], node[outer]
-    sends = np.flatnonzero(is_kept & (row >= 0))
-    parent[row[sends], outer[sends]] = inner[sends]
-    routes[row[sends], outer[sends]] = _rows(before, workload.rate, strands.width)[route[sends]]
+        node = np.full(len(place), -1)
+        node[host[0, :members]] = np.arange(members)
+        near, far = node[inner], node[outer]
+    may_pass = (passes_on[row, near] > 0) & (before.method == METHOD)
+    is_barred = (near >= 0) & (near != records["root"][row]) & ~may_pass
+    if guests is not None and before.method == METHOD:
+        was_member = before.workload.in_job[outer] & (workload.collective != "all-to-all")
+        is_unfit = (far < 0) & (was_member | ~guests[outer])
+        is_unfit |= is_barred | (((near < 0) | (far < 0)) & (rows[:, 0] == binding.NO_LINK))
+        is_whole = np.bincount(row, is_unfit, len(added)) == 0
+        is_whole &= np.bincount(row, far < 0, len(added)) <= host.shape[1] - members
+        is_whole &= set(workload.hosts).issubset(before.workload.hosts)
+        _seat_guests(host, members, row, (inner, outer), (near, far), is_whole[row])
+        passes_on[:, members:] = True
+    sends = np.flatnonzero((near >= 0) & (far >= 0) & ~is_barred)
+    parent[row[sends], far[sends]] = near[sends]
+    routes[row[sends], far[sends]] = rows[sends]
     return np.flatnonzero(np.bincount(stream[kept], minlength=count) == 0)
+
+
+def _seat_guests(
+    host: np.ndarray,
+    members: int,
+    row: np.ndarray,
+    ends: tuple[np.ndarray, np.ndarray],
+    nodes: tuple[np.ndarray, np.ndarray],
+    is_chosen: np.ndarray,
+) -> None:
+    """Give seats in `host[row]` to the chosen sends' inner and outer ends whose `nodes` are -1."""
+    arriving, base = is_chosen & (nodes[1] < 0), int(max(it.max() for it in ends)) + 1
+    keys = np.sort(row[arriving] * base + ends[1][arriving])
+    own_row, guest = np.divmod(keys, base)
+    seat = members + np.arange(len(keys)) - np.searchsorted(own_row, own_row)
+    host[own_row, seat] = guest
+    for end, node in zip(ends, nodes, strict=True):
+        lacks = is_chosen & (node < 0)
+        node[lacks] = seat[np.searchsorted(keys, row[lacks] * base + end[lacks])]
 
 
 def _streams_of(before: Schedule, strands: Strands, own: slice) -> np.ndarray:

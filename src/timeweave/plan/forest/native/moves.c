@@ -23,6 +23,11 @@ static bool may_lose_child(const Tree *tree, int node) {
     return !is_guest(tree, node) || tree->notes[node].children > 1;
 }
 
+/* An agent that is a guest has no room set aside for sums, so it only passes one term on. */
+static bool may_gain_child(const Tree *tree, int node) {
+    return !(is_guest(tree, node) && tree->strand->is_summed && tree->lane->rules->is_for_agents);
+}
+
 static Cutting cut(const Tree *tree, int node) {
     int parent = tree->parent[node];
     double saved = lift(tree, route_of(tree, node));
@@ -90,7 +95,7 @@ static bool regraft(const Tree *tree, const Cutting *cutting) {
             depth.flight_s -= tree->notes[other].latency_s;
             other = tree->parent[other];
         }
-        if (depth.hops && !tree->passes_on[other])
+        if (depth.hops && !(tree->passes_on[other] && (other == old || may_gain_child(tree, other))))
             continue;
         double gain = depth.hops > cutting->depth.hops ? DEEPER_GAIN : 1;
         double credit = owed && depth_of(tree, other, old).hops != UNREACHED ? owed : 0;
@@ -160,7 +165,8 @@ static bool invite(const Tree *tree, const Cutting *cutting) {
     int guest = draw_guest(tree, cutting);
     if (node_of(tree, guest) >= 0 || (cutting->top == node && !empty_seats(tree)))
         return false;
-    bool seeks_second = tree->strand->members > 2 && draw(tree->lane, 2);
+    bool may_serve_two = tree->strand->members > 2 && may_gain_child(tree, tree->strand->members);
+    bool seeks_second = may_serve_two && draw(tree->lane, 2);
     int second = seeks_second ? draw_companion(tree, cutting) : -1;
     Hop hops[3] = {{tree->host[cutting->above], guest, spare_s, 0},
                    {guest, tree->host[node], spare_s, 0}};
@@ -211,7 +217,8 @@ static Span height_without(const Tree *tree, int node, int child) {
 static bool swap(const Tree *tree, int node) {
     int lower = tree->notes[node].children && draw(tree->lane, 2) ? draw_child(tree, node) : node;
     int upper = tree->parent[lower], top = tree->parent[upper];
-    if (top == upper || !tree->passes_on[lower] || !may_lose_child(tree, upper))
+    if (top == upper || !tree->passes_on[lower] || !may_lose_child(tree, upper) ||
+        !may_gain_child(tree, lower))
         return false;
     Span depth = depth_of(tree, top, -1), rest = height_without(tree, upper, lower);
     Span kept = tree->notes[lower].height;
