@@ -130,7 +130,7 @@ void pieces_arrive(Pump *pump, const uint8_t *back, const Head *head, int count,
                    double arrived_s) {
     if (!is_sound(head, count)) return;
     lock(pump);
-    if (pump->spray) flows_hear(pump->spray, head);
+    if (pump->spray) flows_hear(pump->spray, head, arrived_s);
     Channel *channel = pump->spray ? channel_named(pump, head->label.channel, true) : NULL;
     if (channel) {
         Connection *connection = channel->connection;

@@ -22,7 +22,7 @@ int pump_spray(Pump *pump, const Spraying *given) {
         Spray *spray = pump->spray = zeroed(sizeof(Spray));
         list_init(&spray->flows), list_init(&spray->stirred), list_init(&spray->silent);
         flow_init(&spray->prompt);
-        spray->random = given->seed, spray->noise_s = FIRST_NOISE_S, spray->bytes_per_s = 1e9;
+        spray->random = given->seed, spray->noise_s = spray->mean_noise_s = LEAST_NOISE_S, spray->bytes_per_s = 1e9;
         spray->wake_s = spray->volley_s = INFINITY;
     }
     pump->spray->given = *given;
@@ -170,10 +170,11 @@ Message *message_of(const Channel *channel, uint32_t number) {
 
 bool channel_owes(const Channel *channel) { return channel && channel->oldest != channel->next; }
 
-bool channel_minds(const Task *task, double since_s) {
+/* Scouts may pass where pieces cannot, as through a port with a small MTU. */
+bool channel_minds(const Task *task, double now_s) {
     const Connection *connection = task->connection;
     return connection && connection->channel && task->run->net->paths[task->path]->lane_count == 1 &&
-           channel_owes(connection->channel) && connection->heard_s > since_s;
+           !connection->channel->silent_s && now_s < fmax(connection->heard_s, task->queued_s) + MINDED_S;
 }
 
 static int unsent_bytes(const Message *message) {

@@ -7,7 +7,7 @@
 
 static const double DRIFT = 1e-4; /* how fast two hosts' clocks may part */
 static const double JUMP_S = 0.1; /* by which a delay must pass its round trip to show a new clock */
-enum { MEAN_OF = 8, NOISE_MEAN_OF = 32 };
+enum { MEAN_OF = 8, NOISE_MEAN_OF = 128 };
 
 Region *region_of(Spray *spray, Channel *channel) {
     if (channel->leaf < 0) return &channel->own;
@@ -29,13 +29,10 @@ double delay_patience_s(Spray *spray, Channel *channel, const Flow *flow) {
     return 2 * channel->latency_s + fmax(beyond_s, 0) + HEDGE * target_s;
 }
 
-/* Two units that took one way at one time met the same queues. They differ by how late the hosts were. */
-static void note_noise(Spray *spray, Channel *channel, Draw draw, double sent_s, double queue_s) {
-    if (is_same(draw, channel->last.draw) && fabs(sent_s - channel->last.sent_s) < 2 * spray->noise_s) {
-        double noise_s = fmin(fabs(queue_s - channel->last.queue_s), 4 * spray->noise_s);
-        spray->noise_s = within(spray->noise_s + (noise_s - spray->noise_s) / NOISE_MEAN_OF, FIRST_NOISE_S / 4, MOST_NOISE_S);
-    }
-    channel->last.draw = draw, channel->last.sent_s = sent_s, channel->last.queue_s = queue_s;
+/* Two units that took one way, one after the other, met much the same queues. They differ by how late the hosts were. */
+void delay_note_noise(Spray *spray, double difference_s) {
+    spray->mean_noise_s += (fmin(fabs(difference_s), 4 * spray->noise_s) - spray->mean_noise_s) / NOISE_MEAN_OF;
+    spray->noise_s = within(spray->mean_noise_s, LEAST_NOISE_S, MOST_NOISE_S);
 }
 
 /* Of a unit of so many bytes, or of a scout. */
@@ -53,7 +50,6 @@ Delay delay_measure(Spray *spray, Channel *channel, const Receipt *receipt, int 
     region->heard_s = arrived_s;
     double hidden_s = fmax((floor->there_s + floor->back_s - region->least_s) / 2 - channel->latency_s, 0);
     double queue_s = there_s - floor->there_s + hidden_s + STAMP_S;
-    if (bytes) note_noise(spray, channel, (Draw){receipt->label.end, receipt->label.port}, sent_s, queue_s);
     return (Delay){sent_s, trip_s, queue_s - spray->noise_s};
 }
 

@@ -48,7 +48,7 @@ static void begin(Pump *pump, Run *run) {
     bool is_new = !flow->span_s;
     flow->users++, flow->run = run;
     flow->step = (uint16_t)((run->start.group + run->start.step * 0x9E3779B9u + run->start.tag) % UINT16_MAX + 1);
-    flow->span_s = 1 / run->start.speed, flow->progress = flow->others = 0;
+    flow->span_s = 1 / run->start.speed, flow->progress = flow->lag = flow->lag_s = 0;
     flow->queue_s = fmin(QUEUE_SHARE * FULL_QUEUE_BYTES * busy_s / bytes, STEP_SHARE * flow->span_s);
     flow->trip_s = 2 * latencies / bytes + 3 * spray->noise_s + flow->queue_s + 4 * spray->given.datagram_bytes * busy_s / bytes;
     double usual_bytes = fmin(bytes * run->coding.ratio * flow->trip_s / flow->span_s, bytes) + spray->given.datagram_bytes;
@@ -104,14 +104,14 @@ void flow_release(Pump *pump, Task *task) {
     flow_stir(pump->spray, task->run->flow);
 }
 
-void flows_hear(Spray *spray, const Head *head) {
+void flows_hear(Spray *spray, const Head *head, double now_s) {
     int searched = 0;
     spray->bytes_per_s = rate_of(head->speed);
     EACH(node, &spray->flows) {
         Flow *flow = OWNER(node, Flow, node);
         if (!head->flow || searched++ == MOST_SEARCHED) return;
         if (flow->step != head->flow) continue;
-        flow->others += ((double)head->progress / UINT16_MAX - flow->others) / OTHERS;
+        flow->lag += ((double)head->progress / UINT16_MAX - fmin(flow->progress, 1) - flow->lag) / OTHERS, flow->lag_s = now_s;
         return;
     }
 }
@@ -122,10 +122,10 @@ void flow_answered(Spray *spray, Flow *flow, const Channel *channel, int bytes, 
     if (flow == &spray->prompt) return;
     if (!flow->trip_s) flow->trip_s = delay.trip_s + spray->noise_s;
     double usual_s = delay_target_s(spray, channel, flow);
-    double lag = flow->others ? (flow->others - flow->progress) * flow->span_s / flow->trip_s : 0;
+    double lag = flow->lag_s ? flow->lag * flow->span_s / flow->trip_s + LAG_BIAS : 0;
     double target_s = usual_s * within(1 + LAG_GAIN * lag, LEAST_TARGET, MOST_TARGET);
     double change = GROWTH * within((target_s - fmax(delay.queue_s, 0)) / fmin(flow->trip_s, 8 * usual_s), -1, 1);
-    if (change < 0 || flow->flying_bytes > flow->window_bytes / 2)
+    if (change < 0 || flow->flying_bytes > FILLED * flow->window_bytes)
         flow->window_bytes = fmax(flow->window_bytes + change * bytes, flow->least_bytes);
     flow->trip_s += (fmax(delay.trip_s, STAMP_S) - flow->trip_s) * fmin(bytes / flow->window_bytes / 2, 0.1);
 }

@@ -17,7 +17,7 @@
 #define QUEUE_SHARE 0.25 /* of a full queue: links stay busy, and bursts still fit */
 #define STEP_SHARE 0.04  /* of the step, which ends about so much late */
 #define FULL_QUEUE_BYTES 1048576.0 /* a usual switch's */
-#define FIRST_NOISE_S 50e-6        /* until a host has measured how late hosts are */
+#define LEAST_NOISE_S 50e-6        /* by which interrupts are put off, even on an idle host */
 #define MOST_NOISE_S 0.003         /* longer delays are queues */
 
 #define GROWTH 0.3        /* of a window, in a round trip that is all queue and that finds none */
@@ -25,9 +25,11 @@
 #define LEAST_WINDOW 0.03 /* of what the timetable needs */
 #define LEAST_OPENING 0.25 /* of that, however small the last step's window became */
 #define MOST_OPENING 1.5  /* and however large, as when the others had ended */
+#define FILLED 0.5        /* of a window, which must be in flight for it to grow */
 #define CATCH_UP 2.0      /* windows in a round trip, at most, so that a window is no burst */
 #define AHEAD 1.25        /* windows of frames are built, so that threads can work while others send */
 #define LAG_GAIN 1.0      /* targets, for each round trip by which a host lags behind its group */
+#define LAG_BIAS 0.5      /* round trips by which heads are out of date */
 #define OTHERS 10.0       /* units in the running mean of how far the group has got */
 #define LEAST_TARGET 0.25 /* of the usual one, for a host that leads */
 #define MOST_TARGET 3.0   /* and for one that lags */
@@ -48,6 +50,7 @@
 #define SILENT_SCOUTS 4.0  /* in each volley at a host that answers nothing */
 #define SILENT_SHARE 0.25  /* of its silence, between volleys */
 #define MOST_VOLLEY_GAP_S 0.25
+#define MINDED_S 1.0       /* in which no piece has come through, after which Python may try other paths */
 #define STUCK_S 10.0       /* of silence, which ends a channel, or a message that has come in part */
 #define IDLE_S 600.0       /* after which a channel or a flow is forgotten */
 
@@ -83,6 +86,7 @@ typedef struct {
 typedef struct {
     Draw draw;
     uint32_t used; /* in STAMP_S */
+    float queue_s; /* that it then met; NAN if that is not known */
 } Idle;
 
 /* A message that has come in part. */
@@ -125,7 +129,6 @@ struct Channel {
     int leaf;   /* or -1, and then it is a region by itself */
     Region own;
     Floor floor;
-    struct { Draw draw; double sent_s, queue_s; } last;
     /* What it receives. `slots` is a ring from `base` on. */
     Slot *slots;
     uint32_t base, slot_room;
@@ -145,7 +148,8 @@ struct Flow {
     double queued_bytes; /* of frames that have passed the line, and have yet to leave */
     double queue_s;      /* its target, less the noise; 0 if each channel has its own */
     double trip_s, span_s;
-    double progress, others; /* on the timetable: of its latest frame, and of those that come */
+    double progress;     /* of its latest frame, on the timetable */
+    double lag, lag_s;   /* behind the heads that come; and when the latest did */
     double free_s, wake_s, used_s;
 };
 
@@ -170,6 +174,7 @@ typedef struct Unit {
     Draw draw;
     double sent_s, due_s; /* when it is overdue, and then when it may go again */
     double rested_s;      /* since its way was last used */
+    float last_queue_s;   /* and what it then met */
 } Unit;
 
 struct Spray {
@@ -185,7 +190,7 @@ struct Spray {
     Region *regions; /* by leaf */
     int region_count;
     int64_t partial_count;
-    double noise_s;
+    double noise_s, mean_noise_s;
     double bytes_per_s; /* of the latest sender's links: a relay knows no other rate */
     double wake_s, volley_s, sweep_s;
     bool is_announced; /* in memory: an event has told of its bursts */
@@ -240,7 +245,7 @@ void unit_hear(Pump *pump, const Receipt *receipt, double arrived_s);
 Way way_of(const Channel *channel, Draw draw);
 void way_report(Pump *pump, const Channel *channel, Draw draw, int bytes, double queue_s); /* as `net_note_unit` */
 void way_choose(Pump *pump, Unit *unit, double now_s);
-void way_keep(Channel *channel, Draw draw, double used_s);
+void way_keep(Channel *channel, Draw draw, double used_s, double queue_s);
 void way_answered(Pump *pump, const Unit *unit, double queue_s, double trip_s);
 void way_lost(Pump *pump, const Unit *unit, double now_s);
 void way_arrived(Channel *channel, const uint8_t *back, const Label *label);
@@ -256,6 +261,7 @@ Region *region_of(Spray *spray, Channel *channel);
 double delay_target_s(const Spray *spray, const Channel *channel, const Flow *flow);
 double delay_patience_s(Spray *spray, Channel *channel, const Flow *flow);
 Delay delay_measure(Spray *spray, Channel *channel, const Receipt *receipt, int bytes, double arrived_s);
+void delay_note_noise(Spray *spray, double difference_s);
 void delay_learn(Spray *spray, Channel *channel, const Flow *flow, Delay delay);
 
 /* flows.c */
@@ -266,7 +272,7 @@ bool flow_expects_more(const Flow *flow);
 void flow_admit(Pump *pump, Flow *flow);
 void flow_answered(Spray *spray, Flow *flow, const Channel *channel, int bytes, Delay delay);
 void flow_lost(Flow *flow, int bytes); /* or negative, for bytes that were only late */
-void flows_hear(Spray *spray, const Head *head);
+void flows_hear(Spray *spray, const Head *head, double now_s);
 
 /* arrivals.c */
 /* So many pieces of one unit, each `stride` after the last. `head` is the first's, with the last's count. */

@@ -63,7 +63,7 @@ static Unit *unit_new(Message *message, int first, int count) {
 /* One that is still in flight has only been passed by the receipt that ended its message. */
 void unit_end(Pump *pump, Unit *unit) {
     if (unit->timer >= 0) {
-        way_keep(unit->message->channel, unit->draw, unit->sent_s);
+        way_keep(unit->message->channel, unit->draw, unit->sent_s, NAN);
         land(pump, unit);
     }
     list_remove(&unit->in_message), list_remove(&unit->late);

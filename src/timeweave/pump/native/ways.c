@@ -41,19 +41,19 @@ static Idle *idle_at(const Channel *channel, uint32_t place) {
     return &channel->idle[(channel->idle_first + place) & (channel->idle_room - 1)];
 }
 
-void way_keep(Channel *channel, Draw draw, double used_s) {
+void way_keep(Channel *channel, Draw draw, double used_s, double queue_s) {
     if (is_accepted(channel) || channel->idle_count == MOST_IDLE_WAYS) return;
     if (channel->idle_count == channel->idle_room) {
         uint32_t room = channel->idle_room;
         channel->idle = resize(channel->idle, (channel->idle_room = room ? 2 * room : 4) * sizeof(Idle));
         memmove(channel->idle + room, channel->idle, channel->idle_first * sizeof(Idle));
     }
-    *idle_at(channel, channel->idle_count++) = (Idle){draw, ticks(used_s)};
+    *idle_at(channel, channel->idle_count++) = (Idle){draw, ticks(used_s), (float)queue_s};
 }
 
-static void trust(Channel *channel, Draw draw, double used_s) {
+static void trust(Channel *channel, Draw draw, double used_s, double queue_s) {
     channel->good = draw, channel->has_good = true;
-    way_keep(channel, draw, used_s);
+    way_keep(channel, draw, used_s, queue_s);
 }
 
 /* An answer goes back the way that the latest piece came. */
@@ -71,13 +71,14 @@ void way_choose(Pump *pump, Unit *unit, double now_s) {
     const Flow *flow = unit->message->flow;
     double fullness = region_of(spray, channel)->queue_s / delay_target_s(spray, channel, flow);
     if (!is_accepted(channel) && spray_chance(spray) < SCOUTING * within(fullness, 0.1, 1)) ways_scout(pump, channel, 1);
-    unit->rested_s = 0;
+    unit->rested_s = 0, unit->last_queue_s = NAN;
     if (channel->has_good && (unit->tries || is_accepted(channel))) {
         unit->draw = channel->good;
     } else if (channel->idle_count) {
         Idle idle = *idle_at(channel, 0);
         channel->idle_first = (channel->idle_first + 1) & (channel->idle_room - 1), channel->idle_count--;
         unit->draw = idle.draw, unit->rested_s = fmin((ticks(now_s) - idle.used) * STAMP_S, flow->span_s);
+        unit->last_queue_s = idle.queue_s;
     } else {
         unit->draw = channel->has_good && spray_chance(spray) < CLONING ? channel->good : draw_new(spray, channel);
     }
@@ -93,7 +94,8 @@ void way_answered(Pump *pump, const Unit *unit, double queue_s, double trip_s) {
     double share = gain_s / (fmax(queue_s, 0) + delay_target_s(spray, channel, unit->message->flow));
     double chance = MOVING * gain_s / (unit->rested_s + trip_s) + JUMPING * share * share * share * share;
     bool moves = gain_s && spray_chance(spray) < chance;
-    trust(channel, moves ? channel->rival : unit->draw, unit->sent_s);
+    trust(channel, moves ? channel->rival : unit->draw, unit->sent_s, moves ? NAN : queue_s);
+    if (!isnan(unit->last_queue_s) && unit->rested_s < 2 * unit->message->flow->trip_s) delay_note_noise(spray, queue_s - unit->last_queue_s);
     if (moves) channel->rival_s = 0;
 }
 
@@ -106,7 +108,7 @@ void way_lost(Pump *pump, const Unit *unit, double now_s) {
     channel->idle_count = kept;
     if (is_same(channel->good, unit->draw)) channel->has_good = false;
     if (!channel->has_good && kept) channel->good = idle_at(channel, kept - 1)->draw, channel->has_good = true;
-    if (channel->rival_s >= unit->sent_s - 2 * STAMP_S) trust(channel, channel->rival, now_s), channel->rival_s = 0;
+    if (channel->rival_s >= unit->sent_s - 2 * STAMP_S) trust(channel, channel->rival, now_s, NAN), channel->rival_s = 0;
     else if (!channel->silent_s) ways_scout(pump, channel, LOSS_SCOUTS);
 }
 
@@ -118,7 +120,7 @@ void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arriv
     way_report(pump, channel, draw, 0, delay.queue_s + spray->noise_s);
     if (!channel->has_good) {
         delay_learn(spray, channel, &spray->prompt, delay);
-        trust(channel, draw, delay.sent_s);
+        trust(channel, draw, delay.sent_s, NAN);
     } else if (delay.sent_s > channel->rival_s && delay.trip_s < delay_patience_s(spray, channel, &spray->prompt)) {
         channel->rival = draw, channel->rival_s = delay.sent_s, channel->rival_queue_s = fmax(delay.queue_s, 0);
     }
