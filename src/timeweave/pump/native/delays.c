@@ -53,6 +53,11 @@ Delay delay_measure(Spray *spray, Channel *channel, const Receipt *receipt, int 
     return (Delay){sent_s, trip_s, queue_s - spray->noise_s};
 }
 
+void delay_note_loss(Spray *spray, Channel *channel, const Flow *flow) {
+    Region *region = region_of(spray, channel);
+    region->queue_s += (LOSS_QUEUES * delay_target_s(spray, channel, flow) - region->queue_s) / MEAN_OF;
+}
+
 /* A few units behind a slow link must not make the host patient with all the rest. */
 void delay_learn(Spray *spray, Channel *channel, const Flow *flow, Delay delay) {
     Region *region = region_of(spray, channel);

@@ -88,12 +88,22 @@ void flow_admit(Pump *pump, Flow *flow) {
     }
 }
 
+static void look_ahead(Pump *pump, Run *run) {
+    const Flow *flow = run->flow;
+    double reached = flow->progress + LOOK_AHEAD * flow->trip_s / flow->span_s;
+    for (; run->scouted_count < run->program->send_count; run->scouted_count++) {
+        const Task *task = &run->tasks[run->scouted_count];
+        if (row_of(task)->due_s > reached) return;
+        if (!task->attempts) ways_look_ahead(pump, channel_for(pump, run->net, run->net->paths[task->own])->channel, flow, clock_s(pump));
+    }
+}
+
 /* From a send's launch until its frame is built, or it is withdrawn. */
-void flow_reserve(Task *task) {
+void flow_reserve(Pump *pump, Task *task) {
     Flow *flow = task->run->flow;
     task->in_line = false;
     if (!flow || !task->connection->channel) return;
-    if (task->attempts == 1) flow->progress = fmax(flow->progress, row_of(task)->due_s);
+    if (task->attempts == 1) flow->progress = fmax(flow->progress, row_of(task)->due_s), look_ahead(pump, task->run);
     if (!task->connection->channel->silent_s) flow->queued_bytes += task->reserved_bytes = task->wire_bytes;
 }
 
@@ -124,7 +134,7 @@ void flow_answered(Spray *spray, Flow *flow, const Channel *channel, int bytes, 
     double usual_s = delay_target_s(spray, channel, flow);
     double lag = flow->lag_s ? flow->lag * flow->span_s / flow->trip_s + LAG_BIAS : 0;
     double target_s = usual_s * within(1 + LAG_GAIN * lag, LEAST_TARGET, MOST_TARGET);
-    double change = GROWTH * within((target_s - fmax(delay.queue_s, 0)) / fmin(flow->trip_s, 8 * usual_s), -1, 1);
+    double change = GROWTH * within((target_s - fmax(delay.queue_s, 0)) / fmin(flow->trip_s, DELAY_TARGETS * usual_s), -LEAST_CHANGE, 1);
     if (change < 0 || flow->flying_bytes > FILLED * flow->window_bytes)
         flow->window_bytes = fmax(flow->window_bytes + change * bytes, flow->least_bytes);
     flow->trip_s += (fmax(delay.trip_s, STAMP_S) - flow->trip_s) * fmin(bytes / flow->window_bytes / 2, 0.1);

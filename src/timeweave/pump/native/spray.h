@@ -21,15 +21,15 @@
 #define MOST_NOISE_S 0.003         /* longer delays are queues */
 
 #define GROWTH 0.3        /* of a window, in a round trip that is all queue and that finds none */
-#define LOSS_CUT 0.3      /* of the bytes of a unit that is overdue */
+#define LOSS_CUT 1.5      /* of the bytes of a unit that is overdue */
 #define LEAST_WINDOW 0.03 /* of what the timetable needs */
 #define LEAST_OPENING 0.25 /* of that, however small the last step's window became */
 #define MOST_OPENING 1.5  /* and however large, as when the others had ended */
-#define FILLED 0.5        /* of a window, which must be in flight for it to grow */
+#define FILLED 0.85       /* of a window, which must be in flight for it to grow */
 #define CATCH_UP 2.0      /* windows in a round trip, at most, so that a window is no burst */
 #define AHEAD 1.25        /* windows of frames are built, so that threads can work while others send */
 #define LAG_GAIN 1.0      /* targets, for each round trip by which a host lags behind its group */
-#define LAG_BIAS 0.5      /* round trips by which heads are out of date */
+#define LAG_BIAS 0.1      /* round trips by which heads are out of date */
 #define OTHERS 10.0       /* units in the running mean of how far the group has got */
 #define LEAST_TARGET 0.25 /* of the usual one, for a host that leads */
 #define MOST_TARGET 3.0   /* and for one that lags */
@@ -45,6 +45,19 @@
 #define LOSS_SCOUTS 2.0   /* after a loss */
 #define MOVING 2.0        /* how readily a way gives place to a quicker one */
 #define JUMPING 2.0       /* and to a far quicker one */
+#define SURE_NOISES 1.0   /* by which a way must be quicker than another */
+#define LOOK_AHEAD 1.5    /* round trips, by which scouts go before a frame to a host that has lately had none */
+#define FRESH_TRIPS 2.0   /* for which what a way has met still holds */
+#define BUSY_TRIPS 4.0
+#define CHALLENGERS 1.0   /* new ways that those scouts try, beside the last frame's */
+#define AHEAD_SCOUTING 3.0 /* the chance of that, over the share of its target that the rack's queue is */
+#define AHEAD_MOVING 0.15  /* the chance that a frame takes one, for each round trip that it would gain */
+#define LOST_AHEAD 1.0
+#define AHEAD_JUMPING 0.5
+#define DELAY_TARGETS 8.0
+#define LEAST_CHANGE 1.0
+#define SCOUTED_BYTES 100e3 /* that may follow one scout */
+#define LOSS_QUEUES 3.0   /* targets of queue, for which a loss counts in its rack's mean */
 #define CLONING 0.5       /* the chance that a unit with no idle way copies a good one, and draws no new one */
 
 #define SILENT_SCOUTS 4.0  /* in each volley at a host that answers nothing */
@@ -124,6 +137,8 @@ struct Channel {
     uint32_t idle_first, idle_count, idle_room;
     Draw good, rival; /* the latest to be answered; and the latest that a scout has tried */
     bool has_good;
+    struct { Draw usual, best; double sent_s, usual_s, best_s, bytes; bool is_open; } ahead; /* scouts for its next frame, and the quickest so far */
+    double used_s;
     double rival_queue_s, rival_s;
     /* Its delays. */
     int leaf;   /* or -1, and then it is a region by itself */
@@ -249,6 +264,7 @@ void way_keep(Channel *channel, Draw draw, double used_s, double queue_s);
 void way_answered(Pump *pump, const Unit *unit, double queue_s, double trip_s);
 void way_lost(Pump *pump, const Unit *unit, double now_s);
 void way_arrived(Channel *channel, const uint8_t *back, const Label *label);
+void ways_look_ahead(Pump *pump, Channel *channel, const Flow *flow, double now_s);
 void ways_scout(Pump *pump, Channel *channel, int count);
 void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arrived_s);
 
@@ -261,6 +277,7 @@ Region *region_of(Spray *spray, Channel *channel);
 double delay_target_s(const Spray *spray, const Channel *channel, const Flow *flow);
 double delay_patience_s(Spray *spray, Channel *channel, const Flow *flow);
 Delay delay_measure(Spray *spray, Channel *channel, const Receipt *receipt, int bytes, double arrived_s);
+void delay_note_loss(Spray *spray, Channel *channel, const Flow *flow);
 void delay_note_noise(Spray *spray, double difference_s);
 void delay_learn(Spray *spray, Channel *channel, const Flow *flow, Delay delay);
 

@@ -138,8 +138,8 @@ static void launch(Pump *pump, Unit *unit, Burst *burst, double now_s) {
     Message *message = unit->message;
     Channel *channel = message->channel;
     Flow *flow = message->flow;
-    way_choose(pump, unit, now_s);
     unit->bytes = pieces_bytes(message->length, message->piece_bytes, unit->first, unit->count);
+    way_choose(pump, unit, now_s);
     unit->sent_s = now_s, unit->due_s = now_s + patience_s(spray, unit), unit->tries++;
     take_off(spray, unit);
     TALLY(pump, channel->ends[unit->draw.end].lane + SOURCE_AT, sent, unit->count);

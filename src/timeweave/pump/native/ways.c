@@ -18,6 +18,10 @@ void way_report(Pump *pump, const Channel *channel, Draw draw, int bytes, double
     if (net && path < net->path_count) net_note_unit(net, path, draw.port, bytes, queue_s, clock_s(pump));
 }
 
+static Idle *idle_at(const Channel *channel, uint32_t place) {
+    return &channel->idle[(channel->idle_first + place) & (channel->idle_room - 1)];
+}
+
 static Draw draw_new(Spray *spray, const Channel *channel) {
     double sum = 0;
     for (int i = 0; i < channel->end_count; i++) sum += channel->ends[i].weight;
@@ -28,17 +32,32 @@ static Draw draw_new(Spray *spray, const Channel *channel) {
     return draw;
 }
 
-void ways_scout(Pump *pump, Channel *channel, int count) {
-    for (Burst *scout; count-- && (scout = spray_reply(pump->spray));) {
-        Draw draw = draw_new(pump->spray, channel);
-        Label label = {.channel = channel->id, .kind = SCOUT, .port = draw.port, .end = draw.end};
-        *scout = (Burst){.way = way_of(channel, draw), .count = 1, .datagram_bytes = sizeof(Head), .bytes = sizeof(Head),
-                         .head = {.label = label, .home = (uint16_t)pump->spray->given.home}};
-    }
+static void scout(Pump *pump, const Channel *channel, Draw draw, bool is_ahead) {
+    Burst *burst = spray_reply(pump->spray);
+    Label label = {.channel = channel->id, .message = is_ahead, .kind = SCOUT, .port = draw.port, .end = draw.end};
+    if (burst) *burst = (Burst){.way = way_of(channel, draw), .count = 1, .datagram_bytes = sizeof(Head), .bytes = sizeof(Head),
+                                .head = {.label = label, .home = (uint16_t)pump->spray->given.home}};
 }
 
-static Idle *idle_at(const Channel *channel, uint32_t place) {
-    return &channel->idle[(channel->idle_first + place) & (channel->idle_room - 1)];
+void ways_scout(Pump *pump, Channel *channel, int count) {
+    while (count--) scout(pump, channel, draw_new(pump->spray, channel), false);
+}
+
+static double fullness(Spray *spray, Channel *channel, const Flow *flow) {
+    return region_of(spray, channel)->queue_s / delay_target_s(spray, channel, flow);
+}
+
+/* Among many hosts, a pair's frames are far apart, and the queues that the last one met are long gone.
+ * Ways that moved by those would swing from link to link.
+ */
+void ways_look_ahead(Pump *pump, Channel *channel, const Flow *flow, double now_s) {
+    Spray *spray = pump->spray;
+    if (channel->silent_s || now_s < fmax(channel->used_s, channel->ahead.sent_s) + FRESH_TRIPS * flow->trip_s) return;
+    if (channel->has_good && spray_chance(spray) > AHEAD_SCOUTING * fmax(fullness(spray, channel, flow), 0.01)) return;
+    channel->ahead.usual = channel->idle_count ? idle_at(channel, 0)->draw : channel->has_good ? channel->good : draw_new(spray, channel);
+    channel->ahead.sent_s = now_s, channel->ahead.usual_s = channel->ahead.best_s = INFINITY, channel->ahead.is_open = true;
+    scout(pump, channel, channel->ahead.usual, true);
+    for (double left = CHALLENGERS; left > spray_chance(spray); left--) scout(pump, channel, draw_new(spray, channel), true);
 }
 
 void way_keep(Channel *channel, Draw draw, double used_s, double queue_s) {
@@ -69,8 +88,15 @@ void way_choose(Pump *pump, Unit *unit, double now_s) {
     Spray *spray = pump->spray;
     Channel *channel = unit->message->channel;
     const Flow *flow = unit->message->flow;
-    double fullness = region_of(spray, channel)->queue_s / delay_target_s(spray, channel, flow);
-    if (!is_accepted(channel) && spray_chance(spray) < SCOUTING * within(fullness, 0.1, 1)) ways_scout(pump, channel, 1);
+    if (!unit->tries && channel->ahead.is_open) {
+        double usual_s = fmin(channel->ahead.usual_s, (now_s - channel->ahead.sent_s) * LOST_AHEAD);
+        double gain_s = fmax(usual_s - fmax(channel->ahead.best_s, 0) - SURE_NOISES * spray->noise_s, 0);
+        double share = gain_s / (fmax(usual_s, 0) + delay_target_s(spray, channel, flow));
+        bool moves = spray_chance(spray) < AHEAD_MOVING * gain_s / flow->trip_s + AHEAD_JUMPING * share * share * share * share;
+        channel->ahead.is_open = false, channel->ahead.bytes = moves ? SCOUTED_BYTES : 0;
+    }
+    bool is_scouted = !unit->tries && channel->ahead.bytes > 0;
+    channel->ahead.bytes -= unit->bytes, channel->used_s = now_s;
     unit->rested_s = 0, unit->last_queue_s = NAN;
     if (channel->has_good && (unit->tries || is_accepted(channel))) {
         unit->draw = channel->good;
@@ -82,6 +108,9 @@ void way_choose(Pump *pump, Unit *unit, double now_s) {
     } else {
         unit->draw = channel->has_good && spray_chance(spray) < CLONING ? channel->good : draw_new(spray, channel);
     }
+    if (is_scouted) unit->draw = channel->ahead.best, unit->last_queue_s = NAN;
+    bool is_busy = !is_scouted && !is_accepted(channel) && unit->rested_s < BUSY_TRIPS * flow->trip_s;
+    if (is_busy && spray_chance(spray) < SCOUTING * within(fullness(spray, channel, flow), 0.1, 1)) ways_scout(pump, channel, 1);
 }
 
 /* If all of a slow link's senders left it at once, they would only carry its queue to another. So the
@@ -90,7 +119,7 @@ void way_choose(Pump *pump, Unit *unit, double now_s) {
 void way_answered(Pump *pump, const Unit *unit, double queue_s, double trip_s) {
     Spray *spray = pump->spray;
     Channel *channel = unit->message->channel;
-    double gain_s = channel->rival_s >= unit->sent_s - 2 * STAMP_S ? fmax(queue_s - channel->rival_queue_s, 0) : 0;
+    double gain_s = channel->rival_s >= unit->sent_s - 2 * STAMP_S ? fmax(queue_s - channel->rival_queue_s - SURE_NOISES * spray->noise_s, 0) : 0;
     double share = gain_s / (fmax(queue_s, 0) + delay_target_s(spray, channel, unit->message->flow));
     double chance = MOVING * gain_s / (unit->rested_s + trip_s) + JUMPING * share * share * share * share;
     bool moves = gain_s && spray_chance(spray) < chance;
@@ -103,6 +132,8 @@ void way_lost(Pump *pump, const Unit *unit, double now_s) {
     Channel *channel = unit->message->channel;
     uint32_t kept = 0;
     way_report(pump, channel, unit->draw, unit->bytes, -1);
+    delay_note_loss(pump->spray, channel, unit->message->flow);
+    if (is_same(channel->ahead.best, unit->draw)) channel->ahead.bytes = 0;
     for (uint32_t i = 0; i < channel->idle_count; i++)
         if (!is_same(idle_at(channel, i)->draw, unit->draw)) *idle_at(channel, kept++) = *idle_at(channel, i);
     channel->idle_count = kept;
@@ -118,10 +149,14 @@ void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arriv
     if (draw.end >= channel->end_count) return;
     Delay delay = delay_measure(spray, channel, echo, 0, arrived_s);
     way_report(pump, channel, draw, 0, delay.queue_s + spray->noise_s);
+    if (echo->label.message && delay.sent_s > channel->ahead.sent_s - 2 * STAMP_S) {
+        if (is_same(draw, channel->ahead.usual)) channel->ahead.usual_s = delay.queue_s;
+        else if (delay.queue_s < channel->ahead.best_s) channel->ahead.best = draw, channel->ahead.best_s = delay.queue_s;
+    }
     if (!channel->has_good) {
         delay_learn(spray, channel, &spray->prompt, delay);
         trust(channel, draw, delay.sent_s, NAN);
-    } else if (delay.sent_s > channel->rival_s && delay.trip_s < delay_patience_s(spray, channel, &spray->prompt)) {
+    } else if (!echo->label.message && delay.sent_s > channel->rival_s && delay.trip_s < delay_patience_s(spray, channel, &spray->prompt)) {
         channel->rival = draw, channel->rival_s = delay.sent_s, channel->rival_queue_s = fmax(delay.queue_s, 0);
     }
 }
