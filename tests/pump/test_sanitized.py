@@ -19,12 +19,12 @@ SEEDS = range(1, 1 + int(os.environ.get("PUMP_SEEDS", "2")))
 MEMORY = "address,undefined"
 
 
-def findings(name, sanitizers, rounds, folder, natives=(SOURCES, CODEC)):
+def findings(name, sanitizers, rounds, folder, natives=(SOURCES, CODEC), options=()):
     """What the harness counted with each seed. It aborts if it, or a sanitizer, finds a fault."""
     flags = ["-O1", "-g", "-pthread", f"-fsanitize={sanitizers}", "-fno-sanitize-recover=all"]
     flags += "-Wall", "-Wextra", "-Wconversion", "-Wshadow", "-Werror"
     sources = [HARNESSES / f"{name}.c", *(c for native in natives for c in native.glob("*.c"))]
-    flags += "-I", SOURCES, "-I", CODEC
+    flags += "-I", SOURCES, "-I", CODEC, *options
     subprocess.run(["cc", *flags, *sources, "-o", folder / name, "-lm"], check=True)
     for seed in SEEDS:
         # Older sanitizers cannot cope with the wider address randomisation of newer kernels.
@@ -40,6 +40,13 @@ def test_threads_survive_resets_reroutes_and_sudden_stops(sanitizers, tmp_path):
     for counts in findings("stress", sanitizers, 100, tmp_path):
         assert counts["exact"] > 100 and counts["stopped"] > 20 and counts["resends"] > 20
         assert counts["packed"] > 20
+
+
+@pytest.mark.parametrize("sanitizers", [MEMORY, "thread"])
+def test_datagrams_survive_loss_repeats_disorder_damage_and_restarts(sanitizers, tmp_path):
+    for counts in findings("stress", sanitizers, 30, tmp_path, options=["-DDATAGRAMS=1"]):
+        assert counts["exact"] > 30 and counts["stopped"] > 5 and counts["resends"] > 20
+        assert counts["packed"] > 3
 
 
 @pytest.mark.parametrize("sanitizers", [MEMORY, "thread"])

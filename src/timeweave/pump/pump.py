@@ -209,6 +209,10 @@ class Pump(_Handle):
         count = native.pump_tallies(self.address, room)
         return list(_TALLY.iter_unpack(room.raw[: count * _TALLY.size]))
 
+    def allow_ports(self, lane: Lane, ports: int) -> None:
+        """Datagrams between its addresses take the source ports with these bits; any, if 0."""
+        native.pump_spray_ports(self.address, _lane(lane), ports)
+
     def relay_room(self, room_bytes: int = -1) -> int:
         """Set how much it may hold for other hosts, if given. Returns how much it holds."""
         return native.pump_relay_room(self.address, room_bytes)

@@ -1,12 +1,15 @@
-/* Pumps with threads, on TCP, while their connections are reset and their runs stopped or rerouted.
+/* Pumps with threads, while their connections are reset and their runs stopped or rerouted.
  *
  *     stress SEED STEPS
+ *
+ * They use TCP, or with -DDATAGRAMS the bad network of wires.h.
  *
  * Each step is an all-to-all or a sum, or is tied: a hub then copies or adds its frames.
  * Buffers are freed the moment that a run has stopped, so that
  * a sanitizer sees any later touch. A step that is left to finish must be exact.
  */
 #include "common.h"
+#include "wires.h"
 
 #include <arpa/inet.h>
 #include <netinet/tcp.h>
@@ -67,8 +70,13 @@ static void lay_paths(int host) {
     }
 }
 
+static void give_ends(int host, int peer) {
+    int32_t direct[] = {peer * WAYS, peer * WAYS + 1};
+    CHECK(pump_net_ends(pumps[host], nets[host], peer, direct, below(3), peer % 2));
+}
+
 static Route any_route(const Part *part) {
-    return (Route){part->paths, shares, one_in(2) ? narrow : wide, one_in(3) ? NULL : spares, 0.002};
+    return (Route){part->paths, shares, one_in(2) ? narrow : wide, one_in(3) || DATAGRAMS ? NULL : spares, 0.002};
 }
 
 static Packing any_packing(void) {
@@ -211,8 +219,12 @@ static void meddle(Part *part, int host) {
     Packing packing;
     pump_halt(pump, part->run, (part->looks++ + host) % 7 < 2);
     switch (below(24)) {
+    case 9: if (DATAGRAMS && one_in(8)) wires_restart(any); break;
+    case 10: if (DATAGRAMS && one_in(4)) give_ends(host, below(HOSTS)), pump_greet(pump, nets[host], below(HOSTS * WAYS)); break;
+    case 11: if (DATAGRAMS) pump_spray_ports(any, name, one_in(2) ? 0 : 1u << below(WIRE_PORTS) | 1); break;
     case 0: name[LANE_BYTES] = (uint8_t)below(HOSTS + 2), pump_reset(any, name, 0); break;
     case 1: repair(part, host, 0); break;
+    case 12: if (DATAGRAMS) repair(part, host, 0.5); break; /* what a restart has lost beyond a relay */
     case 2: pump_pace(pump, part->run, 0, 0.1 + below(10), INFINITY); break;
     case 3: pump_relay_room(any, one_in(2) ? 1 << 17 : 1 << 24); break;
     case 4: pump_summary(pump, nets[host], (Count[HOSTS]){0}, (Sample[SAMPLES]){0}, &(Summary){0}); break;
@@ -264,19 +276,24 @@ int main(int count, char **arguments) {
         give_codec(pumps[host]);
         bells[host] = (struct pollfd){.fd = pump_doorbell(pumps[host]), .events = POLLIN};
         pump_relay_room(pumps[host], host == HUB ? 1 << 24 : 0);
+        if (DATAGRAMS) wires_spray(pumps[host]);
         if (host == HUB) break;
         nets[host] = pump_net(pumps[host], HOSTS, HOSTS, &policy);
         pump_net_ports(pumps[host], nets[host], (uint8_t[HOSTS]){1, 1, 1}, HOSTS);
         lay_paths(host);
+        CHECK(pump_net_spray(pumps[host], nets[host], DATAGRAMS) == DATAGRAMS);
+        for (int peer = 0; peer < HOSTS; peer++) give_ends(host, peer);
         for (int group = 0; group < GROUPS; group++) pump_group(pumps[host], (uint64_t)group, 0, host);
     }
     for (int group = 0; group < GROUPS; group++) begin(group);
+    if (DATAGRAMS) wires_start(pumps, HOSTS + 1);
     for (int left = atoi(arguments[2]); left > 0;) {
         poll(bells, HOSTS + 1, below(2));
         for (int host = 0; host <= HUB; host++) serve(host);
         for (int group = 0; group < GROUPS; group++)
             if (tend(group)) left--, begin(group);
     }
+    if (DATAGRAMS) wires_stop();
     for (int host = 0; host <= HUB; host++) pump_free(pumps[host]); /* some runs are under way */
     for (int i = 0; i < GROUPS * HOSTS; i++) {
         Part *part = &steps[i / HOSTS].parts[i % HOSTS];

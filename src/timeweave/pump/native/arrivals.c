@@ -62,7 +62,8 @@ static Partial *partial_for(Pump *pump, Slot *slot, const Head *head) {
     return partial;
 }
 
-static void reply(Pump *pump, const uint8_t *back, Label label, Receipt receipt) {
+static void reply(Pump *pump, const uint8_t *back, const Head *head, Receipt receipt) {
+    Label label = head->label;
     Burst *burst = spray_reply(pump->spray);
     if (!burst) return;
     receipt.label = label;
@@ -70,6 +71,7 @@ static void reply(Pump *pump, const uint8_t *back, Label label, Receipt receipt)
     *burst = (Burst){.way.port = (uint8_t)(label.port % pump->spray->given.ports), .count = 1,
                      .datagram_bytes = sizeof receipt, .bytes = sizeof receipt, .receipt = receipt};
     memcpy(burst->way.lane, back, LANE_BYTES);
+    if (!head->is_free) burst->way.port = allowed_port(pump->spray, back, burst->way.port);
 }
 
 /* Copies the pieces that are news. The thread that is the last to do so gets the message. */
@@ -117,7 +119,7 @@ static void take(Pump *pump, Channel *channel, const uint8_t *back, const Head *
     }
     if (receipt.verdict == WHOLE_MESSAGE + DAMAGED && is_news) TALLY(pump, back + SOURCE_AT, damaged, 1);
     if (!head->label.count) receipt.first = head->piece;
-    if (answers) reply(pump, back, head->label, receipt);
+    if (answers) reply(pump, back, head, receipt);
 }
 
 static bool is_sound(const Head *head, int count) {
@@ -145,10 +147,11 @@ void pieces_arrive(Pump *pump, const uint8_t *back, const Head *head, int count,
 
 void bare_arrive(Pump *pump, const uint8_t *back, const void *datagram, double arrived_s) {
     Receipt receipt;
-    memcpy(&receipt.label, datagram, sizeof(Label));
-    if (receipt.label.kind != SCOUT) memcpy(&receipt, datagram, sizeof receipt);
+    Head head;
+    memcpy(&head, datagram, sizeof head);
+    if (head.label.kind != SCOUT) memcpy(&receipt, datagram, sizeof receipt);
     lock(pump);
-    if (pump->spray && receipt.label.kind == SCOUT) reply(pump, back, receipt.label, (Receipt){.arrived_s = arrived_s});
+    if (pump->spray && head.label.kind == SCOUT) reply(pump, back, &head, (Receipt){.arrived_s = arrived_s});
     else if (pump->spray && isfinite(receipt.arrived_s + receipt.held_s)) unit_hear(pump, &receipt, arrived_s);
     unlock(pump);
 }

@@ -35,7 +35,7 @@ void spray_free(Pump *pump) {
     Spray *spray = pump->spray;
     if (!spray) return;
     EACH(node, &spray->flows) free(OWNER(node, Flow, node));
-    free(spray->replies), free(spray->timers), free(spray->regions), free(spray);
+    free(spray->replies), free(spray->timers), free(spray->regions), free(spray->masks), free(spray);
 }
 
 /* Making and ending */
@@ -330,6 +330,7 @@ static void call_out(Pump *pump, Channel *channel, double now_s) {
     }
     if (!channel_owes(channel) && list_empty(&connection->sends) && list_empty(&connection->out)) return end_silence(pump, channel);
     if (now_s > channel->silent_s + STUCK_S) return connection_break(pump, connection, ETIMEDOUT);
+    if (now_s > channel->silent_s + MASKED_S) channel->free_s = now_s + STUCK_S;
     ways_scout(pump, channel, SILENT_SCOUTS);
     double gap_s = fmin(SILENT_SHARE * (now_s - channel->silent_s), MOST_VOLLEY_GAP_S);
     channel->volley_s = now_s + fmax(gap_s, delay_patience_s(pump->spray, channel, &pump->spray->prompt));

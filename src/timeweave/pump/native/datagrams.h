@@ -34,7 +34,8 @@ typedef struct {
 typedef struct {
     Label label;
     uint32_t length : 24; /* of its message */
-    uint32_t speed : 8;   /* of its sender's links, as a logarithm */
+    uint32_t speed : 7;   /* of its sender's links, as a logarithm */
+    uint32_t is_free : 1; /* its sender hears nothing, so the reply may take any source port */
     uint16_t piece, piece_bytes;
     uint16_t behind;         /* its sender has no message open that is older by more */
     uint16_t flow, progress; /* which step it is of, and how far its sender has got in that */

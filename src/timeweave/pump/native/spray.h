@@ -4,6 +4,7 @@
  * channels.c   a connection's frames become messages, each kept until its receiver has it whole
  * units.c      a message's pieces leave in units, which are answered or sent again
  * ways.c       which ports and which source port a unit takes
+ * masks.c      which source ports it may take
  * delays.c     what a receipt shows of queues and round trips
  * flows.c      a group's window on this host
  * arrivals.c   the receiver's side
@@ -15,55 +16,56 @@
 
 /* A flow aims at a queue, its *target*: the lesser of these shares, and the hosts' noise. */
 #define QUEUE_SHARE 0.25 /* of a full queue: links stay busy, and bursts still fit */
-#define STEP_SHARE 0.04  /* of the step, which ends about so much late */
+#define STEP_SHARE 0.05  /* of the step, which ends about so much late */
 #define FULL_QUEUE_BYTES 1048576.0 /* a usual switch's */
 #define LEAST_NOISE_S 50e-6        /* by which interrupts are put off, even on an idle host */
 #define MOST_NOISE_S 0.003         /* longer delays are queues */
 
-#define GROWTH 0.3        /* of a window, in a round trip that is all queue and that finds none */
-#define LOSS_CUT 1.5      /* of the bytes of a unit that is overdue */
+#define GROWTH 0.14        /* of a window, in a round trip that is all queue and that finds none */
+#define LOSS_CUT 0.9      /* of the bytes of a unit that is overdue */
 #define LEAST_WINDOW 0.03 /* of what the timetable needs */
-#define LEAST_OPENING 0.25 /* of that, however small the last step's window became */
-#define MOST_OPENING 1.5  /* and however large, as when the others had ended */
-#define FILLED 0.85       /* of a window, which must be in flight for it to grow */
-#define CATCH_UP 2.0      /* windows in a round trip, at most, so that a window is no burst */
+#define LEAST_OPENING 0.4 /* of that, however small the last step's window became */
+#define MOST_OPENING 1.25  /* and however large, as when the others had ended */
+#define FILLED 0.5       /* of a window, which must be in flight for it to grow */
+#define CATCH_UP 2.7      /* windows in a round trip, at most, so that a window is no burst */
 #define AHEAD 1.25        /* windows of frames are built, so that threads can work while others send */
-#define LAG_GAIN 1.0      /* targets, for each round trip by which a host lags behind its group */
+#define LAG_GAIN 1.6      /* targets, for each round trip by which a host lags behind its group */
 #define LAG_BIAS 0.1      /* round trips by which heads are out of date */
 #define OTHERS 10.0       /* units in the running mean of how far the group has got */
-#define LEAST_TARGET 0.25 /* of the usual one, for a host that leads */
+#define LEAST_TARGET 0.15 /* of the usual one, for a host that leads */
 #define MOST_TARGET 3.0   /* and for one that lags */
 
 #define UNIT_S 300e-6     /* on its links. Longer units cost less processor, and balance links worse */
 #define WINDOW_UNITS 4.0  /* at the least, or a window would be all or nothing */
-#define PATIENCE 2.0      /* mean deviations of a round trip, until a unit is overdue */
-#define HEDGE 1.0         /* and targets */
+#define PATIENCE 1.8      /* mean deviations of a round trip, until a unit is overdue */
+#define HEDGE 1.7         /* and targets */
 #define BACK_OFF 1.5      /* of that time, with each further try */
-#define DEFERRAL 16.0     /* targets for which an overdue unit waits behind new ones: it may only be late */
+#define DEFERRAL 50.0     /* targets for which an overdue unit waits behind new ones: it may only be late */
 
-#define SCOUTING 0.3      /* scouts for each unit that meets its target, and a tenth of that with no queue */
+#define SCOUTING 0.25      /* scouts for each unit that meets its target, and a tenth of that with no queue */
 #define LOSS_SCOUTS 2.0   /* after a loss */
-#define MOVING 2.0        /* how readily a way gives place to a quicker one */
-#define JUMPING 2.0       /* and to a far quicker one */
+#define MOVING 3.0        /* how readily a way gives place to a quicker one */
+#define JUMPING 1.0       /* and to a far quicker one */
 #define SURE_NOISES 1.0   /* by which a way must be quicker than another */
-#define LOOK_AHEAD 1.5    /* round trips, by which scouts go before a frame to a host that has lately had none */
+#define LOOK_AHEAD 0.8    /* round trips, by which scouts go before a frame to a host that has lately had none */
 #define FRESH_TRIPS 2.0   /* for which what a way has met still holds */
-#define BUSY_TRIPS 4.0
+#define BUSY_TRIPS 4.0    /* a way that rests for longer gets no scouts beside its units */
 #define CHALLENGERS 1.0   /* new ways that those scouts try, beside the last frame's */
-#define AHEAD_SCOUTING 3.0 /* the chance of that, over the share of its target that the rack's queue is */
-#define AHEAD_MOVING 0.15  /* the chance that a frame takes one, for each round trip that it would gain */
-#define LOST_AHEAD 1.0
-#define AHEAD_JUMPING 0.5
-#define DELAY_TARGETS 8.0
-#define LEAST_CHANGE 1.0
+#define AHEAD_SCOUTING 4.0 /* the chance of that, over the share of its target that the rack's queue is */
+#define AHEAD_MOVING 0.17  /* the chance that a frame takes one, for each round trip that it would gain */
+#define LOST_AHEAD 1.0    /* of its wait, the queue that a scout is taken to have met if it has not come back */
+#define AHEAD_JUMPING 0.5 /* and for one that is far quicker */
+#define DELAY_TARGETS 12.0 /* a longer round trip makes a window no slower to move */
+#define LEAST_CHANGE 1.8  /* times its growth, by which a window shrinks at most */
 #define SCOUTED_BYTES 100e3 /* that may follow one scout */
 #define LOSS_QUEUES 3.0   /* targets of queue, for which a loss counts in its rack's mean */
-#define CLONING 0.5       /* the chance that a unit with no idle way copies a good one, and draws no new one */
+#define CLONING 0.35       /* the chance that a unit with no idle way copies a good one, and draws no new one */
 
 #define SILENT_SCOUTS 4.0  /* in each volley at a host that answers nothing */
 #define SILENT_SHARE 0.25  /* of its silence, between volleys */
 #define MOST_VOLLEY_GAP_S 0.25
 #define MINDED_S 1.0       /* in which no piece has come through, after which Python may try other paths */
+#define MASKED_S 0.5       /* of silence, after which a link that should be spared is better than none */
 #define STUCK_S 10.0       /* of silence, which ends a channel, or a message that has come in part */
 #define IDLE_S 600.0       /* after which a channel or a flow is forgotten */
 
@@ -139,6 +141,7 @@ struct Channel {
     bool has_good;
     struct { Draw usual, best; double sent_s, usual_s, best_s, bytes; bool is_open; } ahead; /* scouts for its next frame, and the quickest so far */
     double used_s;
+    double free_s; /* until when it takes any source port, since those allowed went unanswered */
     double rival_queue_s, rival_s;
     /* Its delays. */
     int leaf;   /* or -1, and then it is a region by itself */
@@ -192,6 +195,11 @@ typedef struct Unit {
     float last_queue_s;   /* and what it then met */
 } Unit;
 
+typedef struct {
+    uint64_t addresses, ports;
+    bool is_used;
+} Mask;
+
 struct Spray {
     Spraying given;
     uint64_t random;
@@ -204,6 +212,8 @@ struct Spray {
     int timer_count, timer_room;
     Region *regions; /* by leaf */
     int region_count;
+    Mask *masks; /* a hash table */
+    uint32_t mask_count, mask_room;
     int64_t partial_count;
     double noise_s, mean_noise_s;
     double bytes_per_s; /* of the latest sender's links: a relay knows no other rate */
@@ -226,9 +236,9 @@ static inline int pieces_bytes(int length, int piece_bytes, int first, int count
     return LESSER(count * piece_bytes, length - first * piece_bytes);
 }
 
-/* A rate as heads have it, to within 10%. */
-static inline uint8_t speed_of(double bytes_per_s) { return (uint8_t)within(4 * log2(bytes_per_s) + 0.5, 0, 255); }
-static inline double rate_of(uint8_t speed) { return exp2(speed / 4.0); }
+/* A rate as heads have it, to within 13%. */
+static inline uint8_t speed_of(double bytes_per_s) { return (uint8_t)within(3 * log2(bytes_per_s) + 0.5, 0, 127); }
+static inline double rate_of(uint8_t speed) { return exp2(speed / 3.0); }
 
 static inline uint64_t spray_bits(Spray *spray) {
     uint64_t bits = spray->random += UINT64_C(0x9E3779B97F4A7C15);
@@ -267,6 +277,9 @@ void way_arrived(Channel *channel, const uint8_t *back, const Label *label);
 void ways_look_ahead(Pump *pump, Channel *channel, const Flow *flow, double now_s);
 void ways_scout(Pump *pump, Channel *channel, int count);
 void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arrived_s);
+
+/* masks.c */
+uint8_t allowed_port(const Spray *spray, const uint8_t *lane, uint8_t port);
 
 /* delays.c */
 typedef struct {

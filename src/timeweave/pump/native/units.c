@@ -152,7 +152,8 @@ static void launch(Pump *pump, Unit *unit, Burst *burst, double now_s) {
         .head = {
             .label = {0, 0, ticks(now_s), channel->id, message->number, PIECE, unit->draw.port, unit->draw.end, (uint8_t)unit->count},
             .length = (uint32_t)message->length & 0xFFFFFF,
-            .speed = speed_of(channel->bytes_per_s),
+            .speed = speed_of(channel->bytes_per_s) & 0x7Fu,
+            .is_free = now_s < channel->free_s,
             .piece = (uint16_t)unit->first,
             .piece_bytes = (uint16_t)message->piece_bytes,
             .behind = (uint16_t)(message->number - channel->oldest),

@@ -32,11 +32,17 @@ static Draw draw_new(Spray *spray, const Channel *channel) {
     return draw;
 }
 
+static Draw allowed(const Spray *spray, const Channel *channel, Draw draw, double now_s) {
+    return now_s < channel->free_s ? draw : (Draw){draw.end, allowed_port(spray, channel->ends[draw.end].lane, draw.port)};
+}
+
 static void scout(Pump *pump, const Channel *channel, Draw draw, bool is_ahead) {
+    double now_s = clock_s(pump);
+    draw = allowed(pump->spray, channel, draw, now_s);
     Burst *burst = spray_reply(pump->spray);
     Label label = {.channel = channel->id, .message = is_ahead, .kind = SCOUT, .port = draw.port, .end = draw.end};
     if (burst) *burst = (Burst){.way = way_of(channel, draw), .count = 1, .datagram_bytes = sizeof(Head), .bytes = sizeof(Head),
-                                .head = {.label = label, .home = (uint16_t)pump->spray->given.home}};
+                                .head = {.label = label, .is_free = now_s < channel->free_s, .home = (uint16_t)pump->spray->given.home}};
 }
 
 void ways_scout(Pump *pump, Channel *channel, int count) {
@@ -109,6 +115,7 @@ void way_choose(Pump *pump, Unit *unit, double now_s) {
         unit->draw = channel->has_good && spray_chance(spray) < CLONING ? channel->good : draw_new(spray, channel);
     }
     if (is_scouted) unit->draw = channel->ahead.best, unit->last_queue_s = NAN;
+    unit->draw = allowed(spray, channel, unit->draw, now_s);
     bool is_busy = !is_scouted && !is_accepted(channel) && unit->rested_s < BUSY_TRIPS * flow->trip_s;
     if (is_busy && spray_chance(spray) < SCOUTING * within(fullness(spray, channel, flow), 0.1, 1)) ways_scout(pump, channel, 1);
 }
