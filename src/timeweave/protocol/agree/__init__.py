@@ -29,5 +29,7 @@ may not be the first to know of a commit, so its verdict is certain only once so
 without voting.
 
 The root soon reminds the hosts whose word it lacks. Whatever else is lost, a member that waits
-repeats its whole state to the root, and is answered with the root's.
+repeats its whole state to the root, and is answered with the root's. Where switches hash, a lost
+frame or message makes a small group *wary* for a while: the root and each member then send all
+their words to each other by several ways at once, beside any shortcut.
 """

@@ -97,6 +97,11 @@ class Context:
         self._timers.append(Timer(self.clock, partial(self.run, action)))
         return self._timers[-1]
 
+    @property
+    def may_copy(self) -> bool:
+        """Whether a dead link would take a share of all ways, and copies by others are cheap."""
+        return len(self.roster.hosts) <= limits.COPYING_HOSTS and not self.site.fabric.knows_routes
+
     def summons(self, position: int, way_back: Way) -> Summons:
         ranks = self.roster.membership.members[position].ranks
         about = self.launch, ranks, way_back, self.now(), self.family, self.generation

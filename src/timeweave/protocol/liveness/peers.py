@@ -105,6 +105,13 @@ class Peer:
         spare = self._site.rehashed((self.reply and self.reply.spare) or self.search.spare.way)
         return None if spare == self.way else spare
 
+    def further_ways(self) -> list[Way]:
+        """Where switches hash, more chances beside those two. A dead link takes a share of all."""
+        if self._site.fabric.knows_routes:
+            return []
+        ways = self.other_way(), self._site.rehashed(self.way), self.other_way()
+        return [way for way in ways if way]
+
     @property
     def own_reply(self) -> Reply:
         search, gap_s = self.search, self.gap_s or None

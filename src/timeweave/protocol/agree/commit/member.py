@@ -473,6 +473,8 @@ class Member:
         if not self._tell_clients(lambda client: client.held(self.number, published, fallback)):
             return
         self.state, self.history[-1].held_s = HELD, self._now()
+        if self._context.may_copy and step.resends:  # what lost those may lie on the way too
+            self._uplink.beware()
         outgrown = self.is_outgrown_by(call.size)
         alone = outgrown or self.number == self._closed_step
         shared = not alone and self._shortcut.suits(step.planned_s) and self._owner.may_share()

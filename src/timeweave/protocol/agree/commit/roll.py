@@ -23,7 +23,6 @@ from timeweave.protocol.liveness.peers import Peer, Watcher
 from timeweave.protocol.liveness.trouble import CUT, SILENT, SLOW, Trouble, shift, worst
 from timeweave.remote.rendezvous import name_ranks
 
-FURTHER_HASHES = 3  # with a quarter of the ways dead, one host in 1,000 then misses its orders
 SENDERS_BLAME = 0.75  # beside that of the one host that its frames do not reach
 
 
@@ -86,7 +85,14 @@ class Roll:
         return self._peers[position].lag_s if position else 0.0
 
     def beware(self, position: int) -> None:
+        """Where switches hash, a loss on one member's way puts the others' in doubt."""
         self._peers[position].beware()
+        self._wary_s = self._context.now() + timing.WARY_S
+
+    @property
+    def sends_copies(self) -> bool:
+        """Whether all orders go by several ways. A large group's do only when they are repeated."""
+        return self._context.may_copy and self._context.now() < self._wary_s
 
     def round_trip_s(self) -> float:
         """The members' usual one, as they have measured it, or enough to keep to their gap."""
@@ -174,18 +180,16 @@ class Roll:
             ways = [peer.other_way() or peer.way for peer in peers]
         else:
             ways = [peer.way for peer in peers]
-            ways += [peer.other_way() for peer in peers if orders.reminder or peer.wary_s > now]
-        if (orders.reminder is Reminder.COPY or orders.answers) and not site.fabric.knows_routes:
-            ways += self._further_hashes(peers, now)
+            is_doubled = orders.reminder or self.sends_copies
+            ways += [peer.other_way() for peer in peers if is_doubled or peer.wary_s > now]
+        is_repeat = orders.reminder or orders.answers
+        if is_repeat and any(peer.wary_s > now for peer in peers):
+            self._wary_s = now + timing.WARY_S
+        is_missed = orders.reminder is Reminder.LACKING and self._context.may_copy
+        if self.sends_copies or is_missed or (is_repeat and now < self._wary_s):
+            ways += [way for peer in peers for way in peer.further_ways()]
         if ways:
             site.post_all(filter(None, ways), orders)
-
-    def _further_hashes(self, peers: list[Peer], now: float) -> list[Way | None]:
-        """A dead switch takes a share of all ways, so a loss on one puts the others in doubt."""
-        if any(peer.wary_s > now for peer in peers):
-            self._wary_s = now + timing.WARY_S
-        tries = FURTHER_HASHES * (now < self._wary_s)
-        return [peer.other_way() for peer in peers for _ in range(tries)]
 
     def reassure(self) -> None:
         for peer in self._peers.values():

@@ -145,7 +145,7 @@ class Root:
         if vote.source not in step.held_s:  # a repeat comes later, with the same wait
             step.held_s[vote.source] = arrived_s
             step.called_s[vote.source] = arrived_s - vote.waited_us / 1e6
-            if vote.shared and vote.can_reform:
+            if vote.shared and vote.can_reform and not self._context.may_copy:
                 self._reminders.cancel()  # another witness makes up for a vote that is lost
             elif step.stage is Stage.MOVING or not step.calls or step.shared:
                 self._reminders.await_rest(arrived_s)
@@ -364,6 +364,7 @@ class Root:
         self._outgrown = whole and self._member.is_outgrown_by(step.voted_size)
         step.shared &= not self._outgrown
         self._shortcut = step.shared and (not at_once or all(vote.shared for vote in votes))
+        self._shortcut &= not self.roll.sends_copies  # the members' own ways are untested
         switches = versions.may_change and not step.shared
         busy_s = max(own_step.planned_s - self._context.round_trip_s, 0) if own_step else 0
         earned = versions.ran(self._member.key, busy_s)
@@ -375,7 +376,7 @@ class Root:
         else:
             if step.shared:
                 self._member.confirm(to_all=True)
-            else:
+            if not self._shortcut:
                 self._tell(self._confirmers)
             self._reminders.await_rest(self._now())
             self._repeat_soon()
@@ -504,6 +505,7 @@ class Root:
             table=None,
             all_called=stage is not Stage.CALLING,
             outgrown=self._outgrown,
+            wants_copies=self.roll.sends_copies,
         )
 
     def _repeat_soon(self) -> None:

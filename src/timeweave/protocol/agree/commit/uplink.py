@@ -35,7 +35,7 @@ class Uplink:
         self.awaited = False  # the root lacks only a few hosts' next word, so this one's goes twice
         self._owed = 0  # the serial of a status that must be answered
         self._asked_s = inf  # since when no question has been
-        self._ordered_s = -inf
+        self._ordered_s = self._copies_s = -inf  # the second is until when the root wants those
         self.gap_s = timing.HEARTBEAT_S  # the longest between two questions, on a quick way
         self.questions: FIFOCache[int, float] = FIFOCache(QUESTIONS)  # when each was asked
         self._retry = context.timer(self._repeat)
@@ -73,8 +73,11 @@ class Uplink:
         """Those that a message takes to the root; none on its own host."""
         if not (root := self.root):
             return []
-        spare = root.other_way() if self.awaited or self.wary else None
-        return [*filter(None, (root.way, spare))]
+        ways = [root.way]
+        if self.awaited or self.wary or self._context.now() < self._copies_s:
+            ways.append(root.other_way())
+            ways += root.further_ways() if self._context.may_copy or self.awaited else ()
+        return [way for way in ways if way]
 
     def post(self, message: Datagram, also: Sequence[Way] = ()) -> None:
         """Send to the root, and along other ways too."""
@@ -141,6 +144,8 @@ class Uplink:
 
     def heard(self, orders: Orders) -> None:
         self.answered, self._ordered_s = True, self._context.now()
+        if orders.wants_copies:
+            self._copies_s = self._ordered_s + timing.WARY_S
         if orders.answers:
             self._asked_s = inf
         if orders.final or orders.answers >= self._owed:
@@ -170,6 +175,8 @@ class Uplink:
             return
         root, round_trip_s = self.root, self.root.round_trip_s if self.root else 0.0
         wait_s = timing.URGENT_PING_WAIT_S + 2 * round_trip_s
+        is_unanswered = self._asked_s < inf and not self._context.site.fabric.knows_routes
+        self.awaited |= is_unanswered or bool(self._context.may_copy and self._retry_s < self.gap_s)
         self._ask()
         if root and self._context.now() > max(self._asked_s, root.answered_s) + wait_s:
             root.doubt()
