@@ -37,7 +37,7 @@ Bind = Callable[[str, int, np.ndarray, np.ndarray, list[list[int]]], Callable[[]
 
 
 def open_sender(name: str) -> tuple[int, int, Bind]:
-    """Its rank, the number of ranks, and what binds a call to a group, its arrays and its counts."""
+    """Its rank, the number of ranks, and what binds a call to a group, arrays and counts."""
     if name == "plain":
         import timeweave
 

@@ -52,7 +52,7 @@ class LeasingHost(Host):
         self.leased_steps, self._errors = 0, []
         short = self.node.site.short
         functions = NOW(self.now), TELL(self._guarded(self._tell)), POST(self._guarded(self._post))
-        short.connect(Outside(*functions, b"".join))
+        short.connect(Outside(*functions, b"".join, lambda: None))
         short.review = partial(self._review, short.review)
         short.remove = partial(self._remove, short.remove)
         self.pump.close = partial(self._close, self.pump, self.pump.close, short.leases)

@@ -7,5 +7,5 @@ from pathlib import Path
 
 native = ctypes.CDLL(str(Path(__file__).with_name("native.so")))
 native.packets_send.restype = native.process_drain.restype = native.process_touch.restype = None
-native.spin_serve.argtypes = ctypes.c_char_p, *(ctypes.c_double,) * 3
+native.spin_serve.argtypes = ctypes.c_char_p, ctypes.c_double, ctypes.c_double, ctypes.c_int
 native.process_touch.argtypes = (ctypes.c_size_t,) * 3

@@ -8,61 +8,16 @@ from __future__ import annotations
 
 import asyncio
 import os
-import select
-import struct
-from collections.abc import Callable
 from dataclasses import dataclass
 from time import monotonic
-
-from timeweave.agent.library import native
-from timeweave.agent.packets import Packets
-from timeweave.protocol.short.host import Outside, ShortSteps
-from timeweave.protocol.short.library import address_of_function
 
 STEP_S = 0.003  # for a step's frames, and again for its votes
 NEXT_CALL_S = 0.0003
 LEAST_REST_S, LONGEST_REST_S = 0.005, 2.0
-TURN_S = 0.001  # that the C may keep the loop from its timers, which are no more exact
-
-_CLIENT, _DATAGRAMS, _DOORBELL = range(3)  # these as in native/spin.c
-_SOCKETS = struct.Struct("6P3q")
-
-
-class Leased:
-    """The sockets from which the C serves leased groups. The loop watches them too."""
-
-    def __init__(
-        self, short: ShortSteps, packets: Packets, doorbell: int, dispatch: Callable[[], object]
-    ) -> None:
-        """`dispatch` hands on the pump's events."""
-        short.connect(
-            Outside(native.spin_now, native.spin_tell, native.packets_send, packets.targets)
-        )
-        self.short, self._packets, self._dispatch = short, packets, dispatch
-        self._epoll = select.epoll()
-        functions = short.native.short_call, short.native.short_hear, short.native.short_collect
-        slots, slot_bytes, arrivals, count = packets.room
-        places = short.address, *map(address_of_function, functions), slots.value, arrivals.value
-        self._sockets = _SOCKETS.pack(*places, slot_bytes, count, self._epoll.fileno())
-        native.spin_watch(self._sockets, doorbell, _DOORBELL)
-        for descriptor in packets.descriptors:
-            native.spin_watch(self._sockets, descriptor, _DATAGRAMS)
-
-    def watch_client(self, descriptor: int) -> None:
-        native.spin_watch(self._sockets, descriptor, _CLIENT)
-
-    def serve(self, step_s: float, call_s: float) -> None:
-        """It waits at most so long for a step's next flight, and for the next call."""
-        left = native.spin_serve(self._sockets, TURN_S, step_s, call_s)
-        self.short.review()
-        if left:
-            self._packets.deliver(left)
-        if self.short.c.event_count:
-            self._dispatch()
 
 
 @dataclass
-class _Wait:
+class Wait:
     limit_s: float
     rested_s: float = 0.0  # before which it does not spin
     rest_s: float = LEAST_REST_S
@@ -74,11 +29,10 @@ class _Wait:
 
 
 class Spinner:
-    def __init__(self, leased: Leased | None = None) -> None:
-        self._leased = leased
+    def __init__(self) -> None:
         self._soon = asyncio.get_running_loop().call_soon
-        self._for_step, self._for_call = _Wait(STEP_S), _Wait(NEXT_CALL_S)
-        self._wait: _Wait | None = None
+        self._for_step, self._for_call = Wait(STEP_S), Wait(NEXT_CALL_S)
+        self._wait: Wait | None = None
         self._until_s, self._turning = 0.0, False
 
     def spin(self, in_step: bool) -> None:
@@ -94,11 +48,6 @@ class Spinner:
             self._wait.rest(now_s)
             self._wait = None
         self._turning = self._wait is not None
-        if not self._turning:
-            return
-        if self._leased and self._leased.short.leases:
-            waits = self._for_step, self._for_call
-            self._leased.serve(*(wait.limit_s * (now_s > wait.rested_s) for wait in waits))
-        else:
+        if self._turning:
             os.sched_yield()
-        self._soon(self._turn)
+            self._soon(self._turn)

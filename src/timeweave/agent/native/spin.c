@@ -9,9 +9,10 @@
 #include "packets.h"
 
 enum { CLIENT, DATAGRAMS, DOORBELL }; /* what a descriptor is */
-enum { READY = 16 };
+enum { NEEDS_PYTHON = 0, IN_VAIN = -1, TIME_IS_UP = -2 };
+enum { READY = 16, TURN_MS = 1 }; /* the loop's timers count milliseconds too */
 
-typedef struct { /* spinner.py mirrors it */
+typedef struct { /* leased.py mirrors it */
     Host *host;
     __typeof__(short_call) *call;
     __typeof__(short_hear) *hear;
@@ -62,23 +63,26 @@ static int take_datagrams(const Sockets *sockets, int descriptor) {
     return is_any_left ? count : 0;
 }
 
-/* It returns after `turn_s`, or once it has waited so long for a step's next flight or for a call.
- * The result is a number of datagrams, as `take_datagrams` leaves them. */
-API int spin_serve(const Sockets *sockets, double turn_s, double step_s, double call_s) {
+/* It spins for so long for a step's next flight, or for a call. If that is 0, it may sleep.
+ * A positive result is a number of datagrams, as `take_datagrams` leaves them. */
+API int spin_serve(const Sockets *sockets, double step_s, double call_s, int sleeps) {
     const Host *host = sockets->host;
-    double until_s = spin_now() + turn_s;
-    for (bool needs_python = false; !needs_python && !host->is_wanted;) {
+    double began_s = spin_now();
+    for (double now_s = began_s; now_s < began_s + TURN_MS / 1e3; now_s = spin_now()) {
+        double limit_s = host->open_steps ? step_s : call_s, until_s = host->active_s + limit_s;
+        bool spins = now_s < until_s, needs_python = false;
+        if (!spins && limit_s && until_s > began_s) return IN_VAIN;
+        if (!spins && !sleeps) break;
         struct epoll_event events[READY];
-        int ready = epoll_wait((int)sockets->epoll, events, READY, 0), left;
+        int ready = epoll_wait((int)sockets->epoll, events, READY, spins ? 0 : TURN_MS), left;
         for (int i = 0; i < ready; i++) {
             int descriptor = (int)(uint32_t)events[i].data.u64, kind = (int)(events[i].data.u64 >> 32);
             if (kind == CLIENT) needs_python |= !take_call(sockets, descriptor);
             else if (kind == DOORBELL) needs_python |= sockets->collect(sockets->host) > 0;
             else if ((left = take_datagrams(sockets, descriptor))) return left;
         }
-        if (ready <= 0) sched_yield();
-        double now_s = spin_now();
-        if (now_s > until_s || now_s > host->active_s + (host->open_steps ? step_s : call_s)) break;
+        if (needs_python || host->is_wanted) return NEEDS_PYTHON;
+        if (ready <= 0 && spins) sched_yield();
     }
-    return 0;
+    return TIME_IS_UP;
 }

@@ -28,6 +28,7 @@ class Outside(NamedTuple):
     tell: Any
     post: Any
     targets: Callable[[Sequence[Lane]], bytes]  # for `post`; it may raise OSError
+    wake: Callable[[], object]  # a hint that a step has moved on, so that more will soon come
 
 
 class ShortSteps:
@@ -95,9 +96,9 @@ class ShortSteps:
     def review(self) -> None:
         """After the C has had a turn."""
         c = self.c
-        if c.active_s != self._active_s:
+        if c.active_s != self._active_s and self.outside:
             self._active_s = c.active_s
-            self._world.pump.stay_awake(c.open_steps > 0)
+            self.outside.wake()
         self._watch()
 
     def _watch(self) -> None:

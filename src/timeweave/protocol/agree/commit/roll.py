@@ -17,7 +17,6 @@ from timeweave.protocol.agree.deadline.reasons import is_surely_silent, lost_ran
 from timeweave.protocol.agree.messages import Absence, Orders, Reminder, Status, Summons, Table
 from timeweave.protocol.calls import NAMED, abridge
 from timeweave.protocol.datagrams import Datagram
-from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.peers import Peer, Watcher
 from timeweave.protocol.liveness.trouble import CUT, SILENT, SLOW, Trouble, shift, worst
