@@ -1,6 +1,5 @@
 """Real agents on a testbed whose switches hash."""
 
-import json
 import os
 import re
 import subprocess
@@ -15,7 +14,6 @@ from click.testing import CliRunner
 
 from tests.survey.test_survey import leaves
 from tests.waiting import eventually
-from timeweave.agent.ecmp.book import MIRRORED, Book
 from timeweave.cli import main
 from timeweave.model.faults import Fault
 from timeweave.testbed import api
@@ -34,14 +32,17 @@ with timeweave.connect() as group:
         sent = 1000 * step + 10 * np.arange(group.size)[:, None] + group.rank
         assert (out == noise + sent).all()
 """
-# Prints the ends of each connection that this host has dialled to an agent.
-DIALLED = """
-import json, os, socket
-rows = [line.split() for line in open("/proc/net/tcp")][1:]
-ends = [[end.split(":") for end in row[1:3]] for row in rows if row[3] == "01"]
-flows = [[(socket.inet_ntoa(bytes.fromhex(a)[::-1]), int(p, 16)) for a, p in pair] for pair in ends]
-mine = [flow for flow in flows if flow[1][1] == 7421]
-os.write(1, json.dumps(mine).encode() + b"\\n")  # in one piece, since hosts share the pipe
+FAILURE = """
+import numpy as np, time, timeweave
+try:
+    with timeweave.connect() as group:
+        data, out = np.random.default_rng(0).integers(256, size=(2, 1 << 18), dtype=np.uint8)
+        while True:
+            began_s = time.monotonic()
+            group.all_to_all(out, data)
+            print("stepped", flush=True)
+except timeweave.CollectiveError as error:
+    print(f"failed in {time.monotonic() - began_s:.1f} s: {error}")
 """
 
 
@@ -77,51 +78,71 @@ def test_steps_are_exact_before_and_after_an_uplink_is_cut(tmp_path, silent):
     ],
     ids=["plain", "firewall", "unequal"],
 )
-def test_connections_leave_from_ports_that_were_traced_both_ways(tmp_path, quirks, mtus):
-    def pages():
-        books = [Book(file, bed.topology.wiring) for file in (bed.folder / "cache").glob("ports-*")]
-        return {ends: page for book in books for ends, page in book.pages.items()}
-
-    def mirrored():
-        return sum(page.state(path) == MIRRORED for page in pages().values() for path in (0, 1))
+def test_data_leaves_as_datagrams_from_many_ports_and_fits_every_path(tmp_path, quirks, mtus):
+    def counts(name):
+        rows = [line.split() for line in in_hosts(bed, "cat", "/proc/net/snmp").splitlines()]
+        pairs = (dict(zip(*pair, strict=True)) for pair in zip(rows[::2], rows[1::2], strict=True))
+        return sum(int(each.get(name, 0)) for each in pairs)
 
     with api.up(
         leaves(2, 2), tmp_path / "bed", slowdown=1000, workers=2, quirks=quirks, mtus=mtus
     ) as bed:
-        eventually(lambda: mirrored() == 4 * 2 * 2, timeout_s=120)
         step(bed, 3)
-        dialled = in_hosts(bed, sys.executable, "-c", DIALLED)
-        if "firewall" in quirks:  # takes no probe from the agents' port for a connection's start
-            tracked = in_hosts(bed, "cat", "/proc/net/nf_conntrack")
-            assert "dport=7421" in tracked
-            assert not re.search(r"tcp +6 \d+ \w+ src=\S+ dst=\S+ sport=7421", tracked)
-        known = pages()
-        assert "blind" not in status(bed)
+        fragments, datagrams, before = (
+            counts("FragCreates"),
+            counts("InDatagrams"),
+            cable_bytes(bed),
+        )
+        step(bed, 3)
+        uplinks = (cable_bytes(bed) - before)[4:]
+        assert uplinks.min() > uplinks.max() / 4
+        assert counts("InDatagrams") > datagrams + 3 * 12 * (1 << 18) / 65536
+        assert counts("FragCreates") == fragments
+        assert "ECMP" not in status(bed)
         assert not any("rehashed" in log.read_text() for log in bed.folder.glob("logs/agent*"))
-    flows = [flow for line in dialled.splitlines() for flow in json.loads(line)]
-    far = [(known[ends], port) for (own, port), peer in flows if (ends := (own, *peer)) in known]
-    assert len(far) >= 4 * 2
-    for page, port in far:
-        assert MIRRORED in [backs.get(port) for backs in page.ports.values()], (port, page)
 
 
-@pytest.mark.parametrize(
-    ("quirk", "said"), [("no-ports", "changes the link taken at L"), ("unsteady", "several paths")]
-)
-def test_steps_go_on_where_ports_choose_nothing_and_status_says_why(tmp_path, quirk, said):
-    with api.up(leaves(2, 3), tmp_path, slowdown=1000, workers=2, quirks=[quirk]) as bed:
+def test_steps_go_on_where_ports_choose_nothing_and_status_says_why(tmp_path):
+    with api.up(leaves(2, 3), tmp_path, slowdown=1000, workers=2, quirks=["no-ports"]) as bed:
         step(bed, 3)
-        eventually(lambda: said in status(bed), timeout_s=120)
+        eventually(lambda: "changes the link taken at L" in status(bed), timeout_s=120)
         step(bed, 3)
 
 
-def test_steps_go_on_when_a_firewall_shuts_the_ports_that_were_learned(tmp_path):
+def test_steps_go_on_when_a_firewall_shuts_half_of_the_source_ports(tmp_path):
     with api.up(leaves(2, 1), tmp_path, slowdown=1000, workers=2, quirks=["firewall"]) as bed:
-        logs = list(bed.folder.glob("logs/agent*"))
-        eventually(lambda: all('"mirrored": 2' in log.read_text() for log in logs), timeout_s=120)
-        in_hosts(bed, program("nft"), "insert rule ip wall in tcp sport 61000-65535 drop")
+        rule = "insert rule ip wall in udp sport != 7421 udp sport & 1 == 1 drop"
+        in_hosts(bed, program("nft"), rule)
         step(bed, 3)
-        eventually(lambda: "fail from source ports" in status(bed), timeout_s=60)
+
+
+def failures_after(bed, strike):
+    """What each rank says, and how long its last call took."""
+    printed = bed.folder / "said"
+    with (
+        open(printed, "a") as file,
+        bed.launch([sys.executable, "-c", FAILURE], stdout=file) as job,
+    ):
+        eventually(lambda: printed.read_text().count("stepped") > 8, timeout_s=60)
+        strike()
+        job.wait(90)
+    found = re.findall(r"failed in (\S+) s: (.*)", printed.read_text())
+    return [(float(took_s), words) for took_s, words in found]
+
+
+def test_a_firewall_that_shuts_out_the_data_is_named_in_time(tmp_path):
+    rule = "insert rule ip wall in udp sport != 7421 drop"
+    with api.up(leaves(2, 1), tmp_path, slowdown=1000, workers=2, quirks=["firewall"]) as bed:
+        failures = failures_after(bed, lambda: in_hosts(bed, program("nft"), rule))
+    assert len(failures) == 2
+    assert all(took_s < 30 and "UDP" in words for took_s, words in failures), failures
+
+
+def test_a_killed_agent_is_known_for_dead_at_once(tmp_path):
+    with api.up(leaves(2, 2), tmp_path, slowdown=1000, workers=2) as bed:
+        failures = failures_after(bed, lambda: bed.fault(Fault("kill-host", host="h2")))
+    assert len(failures) == 3
+    assert all(took_s < 3 and "h2" in words for took_s, words in failures), failures
 
 
 def cable_bytes(bed):
@@ -140,7 +161,7 @@ def cable_bytes(bed):
     return np.array(sent)
 
 
-def test_frames_leave_a_drained_uplink_long_before_routes_are_known(tmp_path):
+def test_datagrams_leave_a_drained_uplink(tmp_path):
     def is_spared():
         before = cable_bytes(bed)
         time.sleep(3)

@@ -28,11 +28,11 @@ LANE, REFUSED, RESET = b"l" * 12, errno.ECONNREFUSED, errno.ECONNRESET
     ("causes", "deaths"),
     [([REFUSED], 0), ([REFUSED, REFUSED, RESET] * 3, 0), ([RESET] + [REFUSED] * 5, 1)],
 )
-def test_a_stray_reset_is_no_death(causes, deaths, tmp_path):
+def test_a_stray_reset_is_no_death(causes, deaths):
     async def run():
         dialled, dead = [], []
         pump = SimpleNamespace(open=dialled.append)
-        made = transport.Transport(pump, listener, "h0", 1, b"k" * 32, tmp_path / "ports")
+        made = transport.Transport(pump, listener, 1, b"k" * 32)
         made.on_refused = lambda lane, _: dead.append(lane)
         for cause in causes:
             made.broken(1, LANE, cause)
@@ -43,14 +43,14 @@ def test_a_stray_reset_is_no_death(causes, deaths, tmp_path):
         asyncio.run(run())
 
 
-def test_refusals_tell_how_long_the_way_is_now(tmp_path):
+def test_refusals_tell_how_long_the_way_is_now(monkeypatch):
     async def run():
         told, clock = [], SimpleNamespace(now_s=0.0, call_later=lambda *_: None)
-        pump = SimpleNamespace(open=None)
-        made = transport.Transport(pump, listener, "h0", 1, b"k" * 32, tmp_path / "ports")
+        pump = SimpleNamespace(open=None, attach=Mock())
+        made = transport.Transport(pump, listener, 1, b"k" * 32)
         made._loop, clock.time = clock, lambda: clock.now_s
         made.on_refused = lambda *it: told.append(it)
-        made.hashed = Mock()  # which takes the lane
+        monkeypatch.setattr(sockets, "dial", Mock())
         for trip_s in 0.5, 1.5, 0.25, 0.75:
             made.dial(LANE)
             clock.now_s += trip_s

@@ -21,7 +21,7 @@ GREETING = sockets.greeting(NAME, KEY)
     [sockets.greeting(NAME, b"x" * 32) + b"a frame", GREETING[:-1], b""],
     ids=["another secret", "cut short", "silent"],
 )
-def test_a_stranger_is_cut_off_unheard_and_a_slow_peer_is_not(said, tmp_path, monkeypatch):
+def test_a_stranger_is_cut_off_unheard_and_a_slow_peer_is_not(said, monkeypatch):
     monkeypatch.setattr(sockets, "GREETING_WAIT_S", 1.0)
     attached = []
 
@@ -30,7 +30,7 @@ def test_a_stranger_is_cut_off_unheard_and_a_slow_peer_is_not(said, tmp_path, mo
 
     async def run():
         pump = SimpleNamespace(doorbell=doorbell.fileno(), dispatch=None, attach=attach)
-        Transport(pump, listener, "h0", 1, KEY, tmp_path / "ports").start()
+        Transport(pump, listener, 1, KEY).start()
         _, peer = await asyncio.open_connection(*listener.getsockname())
         heard, stranger = await asyncio.open_connection(*listener.getsockname())
         stranger.write(said)

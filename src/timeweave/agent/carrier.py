@@ -27,6 +27,7 @@ from timeweave.agent.sockets import SO_TIMESTAMPNS
 from timeweave.errors import TimeweaveError
 from timeweave.protocol.datagrams import MAX_DATAGRAM_BYTES, UDP_IP_BYTES
 from timeweave.pump.pump import Pump
+from timeweave.remote.locations import Flow
 
 log = logging.getLogger(__name__)
 
@@ -36,11 +37,13 @@ LEAST_DOORS, MOST_DOORS = 4, 64  # a card joins datagrams only for the doors' sh
 ERRORS_BYTES = 16 << 10  # room at a source for a few ICMP messages, since nothing else comes there
 KNOCK_GAP_S = 0.25  # between knocks at one peer that refuses datagrams
 LEAST_MTU = 576
+MARK_BYTES = 8  # of a probe, by which a late answer is not taken for the next one's
 
 SO_SNDBUFFORCE, SO_RCVBUFFORCE, SO_ATTACH_REUSEPORT_CBPF = 32, 33, 51
 IP_PKTINFO, IP_MTU_DISCOVER, IP_PMTUDISC_DO = 8, 10, 2
 UDP_SEGMENT, UDP_GRO = 103, 104
-_ERROR = struct.Struct("=I4xI")  # sock_extended_err's errno, and the MTU if that is at fault
+TIME_EXCEEDED = 11
+_ERROR = struct.Struct("=IxBxxI8x4s")  # sock_extended_err's errno, ICMP type and MTU; who says so
 
 
 def ticket_of(key: bytes) -> bytes:
@@ -98,6 +101,7 @@ class Carrier:
         self._sources: dict[int, socket.socket] = {}  # by descriptor
         self._errors = select.epoll()  # libuv gives up a socket that has an error
         self._knocked: TTLCache[Place, bool] = TTLCache(4096, KNOCK_GAP_S)
+        self._probes: dict[tuple[int, Place], tuple[bytes, asyncio.Future[str]]] = {}
         ticket = ticket_of(key)
         try:
             wanted = ceil(BUFFER_BYTES / self._add_door(place, offloads))
@@ -117,7 +121,7 @@ class Carrier:
     def start(self, on_refused: Callable[[Place], None]) -> None:
         """Call back when nothing takes datagrams at a peer's place."""
         self._on_refused = on_refused
-        asyncio.get_running_loop().add_reader(self._errors.fileno(), self.hear_errors)
+        asyncio.get_running_loop().add_reader(self._errors.fileno(), self._hear_errors)
 
     def close(self) -> None:
         """After the pump."""
@@ -154,18 +158,46 @@ class Carrier:
         source.bind((address, 0))
         self._errors.register(source, select.EPOLLERR | select.EPOLLET)
 
-    def hear_errors(self) -> None:
+    async def probe(self, flow: Flow, hops: int, wait_s: float) -> str | None:
+        """The address of the switch `hops` links along a way, if that answers. Raises OSError.
+
+        The flow's source port is the pump's number for it.
+        """
+        source, target = list(self._sources.values())[flow.source_port], flow[2:]
+        key, mark = (source.fileno(), target), secrets.token_bytes(MARK_BYTES)
+        while key in self._probes:  # from another address, which an answer does not tell
+            await asyncio.sleep(wait_s)
+        notes = [
+            (socket.IPPROTO_IP, socket.IP_TTL, struct.pack("i", hops)),
+            (socket.IPPROTO_IP, IP_PKTINFO, struct.pack("4x4s4x", socket.inet_aton(flow.source))),
+        ]
+        try:
+            source.sendmsg([mark], notes, 0, target)
+        except OSError:  # which may have been an earlier datagram's
+            source.sendmsg([mark], notes, 0, target)
+        self._probes[key] = mark, (answer := asyncio.get_running_loop().create_future())
+        try:
+            await asyncio.wait([answer], timeout=wait_s)
+        finally:
+            del self._probes[key]
+        return answer.result() if answer.done() else None
+
+    def _hear_errors(self) -> None:
         for descriptor, _ in self._errors.poll(0):
-            source = self._sources[descriptor]
             with suppress(BlockingIOError):
                 while True:
-                    _, notes, _, target = source.recvmsg(0, 256, socket.MSG_ERRQUEUE)
-                    self._hear(target, *_ERROR.unpack_from(notes[0][2]))
+                    self._hear(self._sources[descriptor])
 
-    def _hear(self, target: Place, cause: int, mtu: int) -> None:
+    def _hear(self, source: socket.socket) -> None:
+        quoted, notes, _, target = source.recvmsg(MARK_BYTES, 256, socket.MSG_ERRQUEUE)
+        cause, kind, mtu, teller = _ERROR.unpack_from(notes[0][2])
         if cause == errno.EMSGSIZE and LEAST_MTU <= mtu < self._mtu:
             log.warning("a path's MTU is below the cluster's", extra={"to": target[0], "mtu": mtu})
             self._use(mtu)
         elif cause == errno.ECONNREFUSED and target not in self._knocked:
             self._knocked[target] = True
             self._on_refused(target)
+        elif kind == TIME_EXCEEDED and (probe := self._probes.get((source.fileno(), target))):
+            mark, answer = probe
+            if mark.startswith(quoted) and not answer.done():  # some switches quote only ports
+                answer.set_result(socket.inet_ntoa(teller))

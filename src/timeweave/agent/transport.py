@@ -6,12 +6,9 @@ import asyncio
 import errno
 import socket
 from collections.abc import Callable
-from pathlib import Path
 from statistics import median_low
 
 from timeweave.agent import sockets, surveyor
-from timeweave.agent.ecmp.dialer import Dialer
-from timeweave.agent.probe import share_port
 from timeweave.pump.pump import Lane, Pump
 
 REDIAL_S = 0.05
@@ -22,20 +19,10 @@ class Transport:
     on_refused: Callable[[Lane, float], None]  # nothing listens; and how long it took to hear so
     on_survey: Callable[[socket.socket], None]
 
-    def __init__(
-        self,
-        pump: Pump,
-        listener: socket.socket,
-        host: str,
-        incarnation: int,
-        key: bytes,
-        port_book: Path,
-    ) -> None:
+    def __init__(self, pump: Pump, listener: socket.socket, incarnation: int, key: bytes) -> None:
         self._pump, self._key = pump, key
         self._loop, self._incarnation = asyncio.get_running_loop(), incarnation
         sockets.tune(listener)  # accepted connections inherit its options
-        share_port(listener)  # probes of the way back leave from its port
-        self.hashed = Dialer(pump, self._attach, host, key, port_book)
         self._dialled_s: dict[Lane, float] = {}
         self._refusals: dict[Lane, list[float]] = {}  # their round trips, while it is dialled again
         self._early: list[tuple[bytes, int]] | None = []  # connections that came before the start
@@ -49,21 +36,18 @@ class Transport:
 
     def dial(self, lane: Lane) -> None:
         self._dialled_s[lane] = self._loop.time()
-        if self.hashed.takes(lane):
-            self.hashed.dial(lane)
-            return
         try:
             sock = sockets.dial(lane)
         except OSError as error:
             # Not at once, or a sender that is short of descriptors would try again in a spin.
             self._loop.call_later(REDIAL_S, self._pump.reset, lane, error.errno or 0)
         else:
-            self._attach(lane, sock)
+            greeting = sockets.greeting(lane + (self._incarnation + 1).to_bytes(8), self._key)
+            self._pump.attach(lane, sock.detach(), greeting)
 
     def broken(self, handle: int, lane: Lane | None, cause: int) -> None:
         if not lane:
             return
-        self.hashed.broken(lane, handle, cause)
         now_s = self._loop.time()
         trips_s = [*self._refusals.pop(lane, ()), now_s - self._dialled_s.pop(lane, now_s)]
         if cause == errno.ECONNREFUSED:
@@ -76,10 +60,6 @@ class Transport:
 
     def output(self, handle: int) -> None:
         raise AssertionError("an agent has no connections in memory")
-
-    def _attach(self, lane: Lane, sock: socket.socket) -> int:
-        greeting = sockets.greeting(lane + (self._incarnation + 1).to_bytes(8), self._key)
-        return self._pump.attach(lane, sock.detach(), greeting)
 
     def _await_greeting(self, sock: socket.socket) -> None:
         said = bytearray()

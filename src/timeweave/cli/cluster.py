@@ -145,7 +145,7 @@ def status(service: Service) -> None:
         if names:
             more = f" and {len(names) - 12} more" if len(names) > 12 else ""
             lines.append(f"{title}: {', '.join(names[:12])}{more}")
-    lines += [f"{line}." for line in advice(now.obstacles, "blind connections: ")]
+    lines += [f"{line}." for line in advice(now.obstacles, "ECMP: ")]
     lines += map(describe_wait, now.waits[:NAMED])
     lines += map(_lateness, _notable(now.late_ranks)[:NAMED])
     lines += [

@@ -23,6 +23,7 @@ Probe = Callable[[Flow, int, float], Awaitable[str | None]]
 # What a probe is for, most urgent first. Each is also the tokens that it leaves for the rest.
 FIND_USED, MIRROR_USED, FIND_SPARE, MIRROR_SPARE = NEEDS = range(4)
 SPARE = FIND_SPARE - FIND_USED
+WIDEN, ASKED, SAMPLE = FIND_USED, MIRROR_USED, FIND_SPARE
 LEAVE = -1  # to get frames off a spared link. It may overdraw its host's tokens, but no switch's
 
 ANSWERS_PER_S, BURST = 0.95, 6  # by default Linux answers each address once a second, 6 at once

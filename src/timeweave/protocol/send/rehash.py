@@ -57,7 +57,7 @@ class Rehash:
         self._spared, self._dead = frozenset[int](), set[int]()
 
     def choose_transport(self, shunned: Mapping[int, float] | None = None) -> None:
-        """Datagrams go where the hash sends them, so a trunk that must be spared needs TCP."""
+        """Datagrams go where the hash sends them, so the world keeps them off spared trunks."""
         paths, avoided = self._paths, self._avoided()
         if shunned is not None:
             self._dead = {link for link, left in shunned.items() if not left}
@@ -65,13 +65,10 @@ class Rehash:
             self._last_avoided, self._spared = avoided, needs_routes(paths.fabric, avoided)
         if paths.can_spray:
             paths.ends.avoid(avoided | self._dead)
-            if paths.sprays == bool(self._spared):
-                paths.sprays = paths.net.spray(not self._spared)
-                paths.take_for_blind(True)
 
     def blind_share(self) -> float:
         self.choose_transport()
-        if self._paths.sprays or (self._paths.sheaves.are_used and not self._spared):
+        if self._paths.sheaves.are_used and not (self._spared or self._paths.sprays):
             return 1.0  # their strands are never steered
         return self._world.blind_share(self._paths.lanes, self._spared)
 

@@ -226,7 +226,7 @@ class Lookout:
             return Verdict(
                 f"host {roster.hosts[roster.me]} heard nothing from {roster.name(0)} for "
                 f"{_for_a_root_s(self._context.silence_s):g} s: one of them is dead, frozen or "
-                f"cut off, or the way is too slow ({way})",
+                f"cut off, or the way is too slow ({way}), or a firewall drops their UDP",
                 root,
                 cause=SILENT,
             )
@@ -296,6 +296,8 @@ class Lookout:
             f"{so_far(now - longest_s, now, limits.DEAF_S)}; "
             f"{name_slow_links(self._exchange.slow_links())}"
         )
+        if not self._context.site.fabric.knows_routes:
+            reason += "; or a firewall drops its UDP, which comes from many ports"
         # If it reaches few or none, the fault is more likely its own.
         blamed = deaf[0] if len(deaf) == 1 and not self.cuts.is_own_fault else roster.me
         hosts = (roster.hosts[blamed],)
