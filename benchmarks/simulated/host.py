@@ -20,6 +20,7 @@ if TYPE_CHECKING:
     from benchmarks.simulated.controller import Controller
 
 KEY = b"k" * 32
+TRACE_S, TRACE_BURST = 0.25, 12  # as from two ports to two spines, at Linux's limit on answers
 IP_UDP_BYTES, BURST_BYTES, SOURCE_PORTS = 28, 65_000, 64
 
 
@@ -39,6 +40,8 @@ class Host:
             self.pump.spray(self.incarnation, MTU - IP_UDP_BYTES, BURST_BYTES, SOURCE_PORTS)
         self._dialer = hashing.dialer_of(self, silent)
         self._hashes = network.topology.routing == "ecmp"
+        self._silent, self._traced_s = silent, 0.0
+        self._traced: dict[tuple[Lane, int], tuple[int, ...]] = {}
         self.node = Node(self, self.name, self.incarnation, KEY, network.fabric)
 
     def run(self, action: Callable[..., object], *arguments: object) -> None:
@@ -116,6 +119,16 @@ class Host:
 
     def test_lane(self, lane: Lane, works: Callable[[], None]) -> None:
         self._dialer.test(lane, partial(self.after, 0, works))
+
+    def route_of(self, lane: Lane, port: int) -> tuple[int, ...] | None:
+        """Switches answer a few probes a second."""
+        if (lane, port) not in self._traced and not self._silent and self.now() > self._traced_s:
+            self._traced_s = max(self._traced_s, self.now() - TRACE_BURST * TRACE_S) + TRACE_S
+            route = self.network.hashed_route(lane, port)
+            if self.network.wires["rate"][list(route)].all():
+                self._traced[lane, port] = route
+            return None
+        return self._traced.get((lane, port))
 
     def log(self, event: str, **fields: object) -> None:
         if event == "error":  # an agent would survive it, and hide the bug

@@ -99,7 +99,7 @@ class Errands:
         self.compare_grants: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         self._cluster: Cluster | None = None
         self._tasks: dict[str, asyncio.Task[None]] = {}
-        self._reports: dict[str, dict[int, float]] = {}  # unsent, by wiring
+        self._reports: dict[str, LinkReport] = {}  # unsent, by wiring
         self.packet_loss = PacketLoss()
         self._said = "", 0.0  # the last error that it logged, and about when
         self._refreshing = asyncio.Lock()
@@ -228,7 +228,7 @@ class Errands:
         return shape_of(*seats_of(whole)) if whole else ""
 
     def report_links(self, report: LinkReport) -> None:
-        self._reports.setdefault(report.wiring, {}).update(report.factors)
+        self._reports[report.wiring] = report.after(self._reports.get(report.wiring))
         self._keep_running("report links", self._report_links)
 
     async def _survey_while_waiting(self) -> None:
@@ -444,9 +444,9 @@ class Errands:
     async def _report_links(self) -> None:
         await asyncio.sleep(GATHER_S)
         while self._reports:
-            wiring, factors = self._reports.popitem()
+            wiring, report = self._reports.popitem()
             try:
-                await self._call("POST", "/v1/links", LinkReport(wiring, factors))
+                await self._call("POST", "/v1/links", report)
             except TimeweaveError as error:
-                self._reports[wiring] = factors | self._reports.get(wiring, {})
+                self._reports[wiring] = self._reports.get(wiring, report).after(report)
                 await self._pause(error)

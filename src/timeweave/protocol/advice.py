@@ -15,6 +15,16 @@ from timeweave.remote.messages import GroupOrders, Outline
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
 Instant = Annotated[float, msgspec.Meta(ge=-1e12, le=1e12)]  # on some host's clock
 BY_LINK = np.dtype([("link", "<u4"), ("value", "<f4")])
+# As the pump's GAUGED. Its trunks stand only for their bundles, unless its way has been traced.
+UNIT = np.dtype(
+    [
+        ("bytes_per_s", "<f4"),
+        ("wait", "<f2"),
+        ("hops", "u1"),
+        ("is_traced", "?"),
+        ("is_steady", "?"),  # it is an all-to-all's; a tree fills a link in bursts
+    ]
+)
 
 
 def link_type(link_count: int) -> np.dtype:
@@ -99,6 +109,8 @@ class Frames(msgspec.Struct, array_like=True):
     waiting_bytes: float  # of frames that are due, and that no path has room for
     overdue: int = 0  # how many of the paths are for those
     serial: int = 0  # counts a host's reports, so that a lost one shows; 0 if it does not
+    units: bytes = b""  # UNIT: a sample of its datagrams, in place of `counts` and `paths`
+    unit_links: bytes = b""  # their paths, end to end
 
 
 class Report(msgspec.Struct, array_like=True, tag=16):

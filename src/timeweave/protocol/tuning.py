@@ -169,6 +169,27 @@ READMITTED = 1 / 8  # of its rate, for a port that was silent and then answers l
 SWITCH_CABLES = 2  # dead ones, from which a switch may be dead itself: one is only a cut
 SWITCH_ROUNDS = 2  # if it was offered frames in so many and passed none; a step's first has none
 
+# Rating links by a sample of datagrams. A *wait* is a queue, over the one that windows aim for.
+MOST_UNITS = 1 << 15  # in one round's reports together
+ENOUGH_UNITS, FEWEST_UNITS = 256, 32  # from each host; the second once a sample is old
+SAMPLE_S, LONGEST_SAMPLE_S = 0.15, 1.0  # the least that it spans, and the usual most
+MOST_WAIT = 8  # a few units that a stall held up must not outweigh the rest
+LONG_WAIT = 0.4  # on average; chance alone makes shorter ones at a link that has room
+USUAL_USE = 0.8  # of its rate, that a link with a queue carries: steps begin and end, windows swing
+SLOW_USE, SLOW_BURSTS = 0.65, 0.25  # of that, which a sound link passes; the second under a tree
+AGREEING_SAMPLES = 3  # in a row, which outlast a step's first burst and a busy host's stalls
+SURE_UNITS, SURE_DEVIATIONS = 10, 3  # fewer can be chance
+TIED_GAIN = 0.01  # links that explain the same units are all named
+LOSSY, HEAVY_LOSS = 0.002, 0.1  # of a link's bytes; with the second it is as good as slow
+ODD_LOSSES, LOSS_MEMORY = 4, 0.8  # times its parallels'; and what is kept of them with each sample
+RERATED = 0.35  # of a rating; samples differ by less, and each change may cost a solve
+TRACED_UNITS = 12  # of each kind, in one report
+UNTRACED_UNITS, TRACE_PATIENCE_S = 2, 3.0  # that wait for their traces at one host, and how long
+TRACED_EACH = 32  # for each link of a bundle, which tell a quarter of a share from a whole one
+HASTE = 1.06  # of the file's rates, for a lone job: windows soon mend too fast a pace, never a slow
+DIVIDED = 0.92  # of them, among jobs or priorities: only a pace that all can keep divides a link
+DOUBT_S = 10.0  # for which a bundle's units are traced, after it has lost or held up some
+
 # Flapping cables
 FLAP_S = 5.0  # a longer life between two deaths gains more than a death costs
 FLAP_LIVES, LEAST_STEADY_S = 2, 2.0  # it must then work for so many such lives, and for so long

@@ -47,6 +47,9 @@ class World(Protocol):
     def test_lane(self, lane: Lane, works: Callable[[], None]) -> None:
         """Connect a lane on which switches hash afresh, and call back if that succeeds."""
 
+    def route_of(self, lane: Lane, port: int) -> tuple[int, ...] | None:
+        """The links that datagrams from this source port take. Asking may begin a trace."""
+
     def accepts(self, lane: Lane, accepted: Callable[[], None]) -> None:
         """Call back if a connection along the lane is accepted. It is closed unused."""
 

@@ -28,8 +28,10 @@ from timeweave.pump.limits import CODEC, LIMITS
 from timeweave.pump.program import Program
 from timeweave.pump.tables import (
     COUNT,
+    GAUGED,
     LANE_BYTES,
     LOGGED,
+    MOST_GAUGED,
     NAME_BYTES,
     SAMPLE,
     SAMPLES,
@@ -334,6 +336,11 @@ class Net(_Handle):
         room = counts.ctypes.data, _SAMPLES_AT, ctypes.byref(summary)
         native.pump_summary(self.pump.address, self.address, *room)
         return counts[: summary.counts], _samples[: summary.samples].copy(), summary
+
+    def gauged(self) -> np.ndarray:
+        """A GAUGED sample of its datagrams since the last call."""
+        units = np.empty(MOST_GAUGED, GAUGED)
+        return units[: native.pump_gauged(self.pump.address, self.address, address_of(units))]
 
     def crossed_s(self, link: int) -> float:
         """When a frame across this link was last acknowledged."""

@@ -23,6 +23,7 @@ def _record(**fields: str) -> np.dtype:
     return np.dtype([(name, kinds[kind]) for kind in fields for name in fields[kind].split()])
 
 
+MOST_GAUGED, GAUGE_CLOCKS = 128, 16
 SEGMENT = _record(int64="buffer offset length")
 ROW = _record(
     int64="key source target stride",
@@ -33,6 +34,7 @@ COUNT = _record(int32="link", float="sent_bytes sent_s frames bytes entry_s exit
 TIE = _record(double="due_s", int32="path leader next links relays span legs padding")
 SPAN = _record(int32="first count")
 SAMPLE = _record(int32="path first end", float="delay_s")
+GAUGED = _record(int32="path port clock", float="wait bytes_per_s")
 UNANSWERED = _record(
     int32="row path attempts lost", float="age_s unheard_s lane_idle_s path_idle_s"
 )

@@ -162,3 +162,9 @@ class LinkReport(msgspec.Struct):
 
     wiring: str
     factors: dict[int, float]
+    losses: dict[int, float] = {}  # the share of its packets that a link loses with no queue
+
+    def after(self, earlier: LinkReport | None) -> LinkReport:
+        """The two as one."""
+        earlier = earlier or self
+        return LinkReport(self.wiring, earlier.factors | self.factors, earlier.losses | self.losses)

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 from collections import deque
 from collections.abc import Callable, Iterator
-from functools import partial
+from functools import cached_property, partial
 from math import inf
 from random import Random
 
@@ -38,6 +38,7 @@ from timeweave.protocol.coordinate.echoes import Echoes
 from timeweave.protocol.coordinate.evidence import Evidence
 from timeweave.protocol.coordinate.gatherers import Gatherers, Source
 from timeweave.protocol.coordinate.quiet import Quiet
+from timeweave.protocol.coordinate.ratings import Ratings
 from timeweave.protocol.coordinate.reporters import Reporters
 from timeweave.protocol.coordinate.roll import News, Roll
 from timeweave.protocol.coordinate.throughput import Counts
@@ -102,6 +103,8 @@ class Coordinator:
             self._adopted = message
             self._seed, (links, factors) = np.ones(len(self.fabric.rate)), unpack(message.factors)
             self._seed[links] = factors
+            if not self.fabric.knows_routes:
+                self._ratings.adopt(self._seed)
             self._beliefs.adopt(self._bundles.factors(self._seed))
 
     def _start(self, bundles: Bundles) -> None:
@@ -215,7 +218,9 @@ class Coordinator:
             starved = True
         self.links.slump.pass_round(took_s)
         self._sprays = bool(heard["sprays"].mean() > 1 / 2)
-        if starved or self._sprays:
+        if self._sprays:
+            self._rate_links(news, now)
+        elif starved:
             self.links.rest()
         else:
             evidence = self._evidence(news, self._counts(news, now), now, took_s)
@@ -371,12 +376,35 @@ class Coordinator:
         ) & ~self._bundles.is_left_out
         return Counts(rows, summed_s, whole, lost, known_s)
 
+    @cached_property
+    def _ratings(self) -> Ratings:
+        return Ratings(self.fabric)
+
+    def _rate_links(self, news: News, now: float) -> None:
+        """Windows keep datagrams within the links' rates, so a pace must only divide those."""
+        ratings, links, bundles = self._ratings, self.links, self._bundles
+        links.rest()
+        died = ratings.note(*news.units(), links.dead[bundles.place], now)
+        links.dead[bundles.place[died]] = links.measured[bundles.place[died]] = True
+        self._echoes.send(set(news.hosts.tolist()), links.aside)
+        self._tell(*ratings.news(links.dead[bundles.place]))
+        self._beliefs.told = factors = bundles.factors(ratings.told)
+        links.dead[:] = factors == 0
+        if self._traffic.is_contested(now - tuning.SILENT_S):
+            factors = np.minimum(factors * tuning.HASTE, ratings.speedup * tuning.DIVIDED)
+        else:
+            factors = np.full(len(factors), ratings.speedup * tuning.HASTE)
+        links.rate = links.nominal * np.where(links.dead, 1, factors)
+
     def _tell_controllers(self, took_s: float) -> None:
-        if factors := self._bundles.members(self._beliefs.news(took_s)):
+        self._tell(self._bundles.members(self._beliefs.news(took_s)), {})
+
+    def _tell(self, factors: dict[int, float], losses: dict[int, float]) -> None:
+        if factors or losses:
             topology = self.fabric.topology
             named = {topology.link_name(k): factors[k] for k in list(factors)[:MOST_NAMED]}
             self._world.log("links", factors=named, count=len(factors))
-            self._world.report_links(LinkReport(topology.wiring, factors))
+            self._world.report_links(LinkReport(topology.wiring, factors, losses))
 
     def _choose_round_s(self, news: News, stall_s: float) -> float:
         """Long enough for advice to take effect, and for its messages to cost little."""
@@ -449,7 +477,8 @@ class Coordinator:
             paces["deal"] = Deal.AS_IT_IS
         hosts, dealing = int(advised.sum()), bool((paces["deal"] == Deal.BY_USE).any())
         advice = self._common_advice(hosts, dealing, now)
-        if times := self._quiet.times(hosts, links, traffic, self.round_s) * (not frozen):
+        may_rest = not self._ratings.is_unsure if self._sprays else hosts >= tuning.QUIET_HOSTS
+        if times := self._quiet.times(may_rest and not frozen, links, traffic, self.round_s):
             advice.alert_s, self.round_s = self.round_s, times * self.round_s
             advice.round_s = self.round_s
         if hosts > rounds.GATHER_FROM or advice.bundled:
@@ -499,11 +528,12 @@ class Coordinator:
         self._unwatched_round[~self._watched] = self._round
         fuller = np.flatnonzero((use[place] > tuning.ROOMY) & dealing)
         even[links.probes.on & (links.rate < links.nominal) & (use < tuning.TIGHT)] *= -1
+        watched = self._ratings.doubted(now) if self._sprays else self._watched[place].nonzero()[0]
         return Advice(
             *(self.fabric.topology.wiring, self._me, self._round, self.round_s),
             self._seed is not None,
-            self._bundles.members(self._slow_links()),
-            np.flatnonzero(self._watched[place]).astype(np.int32).tobytes(),
+            self._slow_links(),
+            watched.astype(np.int32).tobytes(),
             pack(fuller, even[place[fuller]]),
             self._bundles.blind,
             *(now, False, []),
@@ -519,12 +549,19 @@ class Coordinator:
             busy_s += (self._traffic.on_links(begun) / self.links.nominal)[place]
 
     def _slow_links(self) -> dict[int, float]:
+        if self._sprays:
+            return _slowest(self._ratings.told, self._ratings.told < 1)
         factors, usual = self.links.advised, self.links.usual
-        slow = np.flatnonzero((factors < tuning.SLOW * usual) & ~self.links.switches.links)
-        slow = slow[np.argsort(factors[slow], kind="stable")[:MOST_SLOW]]
-        # In coarse steps, so that hosts seldom see a change.
-        left = 2 ** (np.round(4 * np.log2(factors[slow].clip(1e-9))) / 4) * (factors[slow] > 0)
-        return dict(zip(slow.tolist(), left.round(4).tolist(), strict=True))
+        is_slow = (factors < tuning.SLOW * usual) & ~self.links.switches.links
+        return self._bundles.members(_slowest(factors, is_slow))
+
+
+def _slowest(factors: np.ndarray, is_slow: np.ndarray) -> dict[int, float]:
+    slow = np.flatnonzero(is_slow)
+    slow = slow[np.argsort(factors[slow], kind="stable")[:MOST_SLOW]]
+    # In coarse steps, so that hosts seldom see a change.
+    left = 2 ** (np.round(4 * np.log2(factors[slow].clip(1e-9))) / 4) * (factors[slow] > 0)
+    return dict(zip(slow.tolist(), left.round(4).tolist(), strict=True))
 
 
 def _nothing() -> None:

@@ -34,6 +34,7 @@ HEARD = np.dtype(
         ("lost", "i1"),  # of its reports, just before this one; -1 if this one was taken for lost
         ("counted", "u1"),
         ("lossy", "?"),
+        ("has_units", "?"),
         ("strays", "?"),
         ("sprays", "?"),
         ("is_urgent", "?"),
@@ -92,6 +93,8 @@ class Digest(msgspec.Struct, array_like=True):
     )
     samples: bytes  # DELAY
     paths: bytes  # of those, end to end
+    units: bytes  # UNIT
+    unit_links: bytes  # their paths, end to end
     serial: int = 0
     way_back: Way = b""
     flight_s: Seconds = 0.0

@@ -18,9 +18,9 @@ class Quiet:
         """A host has met trouble, which may take a round to show."""
         self._factors = np.zeros(0)
 
-    def times(self, hosts: int, links: Links, traffic: Traffic, round_s: float) -> float:
+    def times(self, may_rest: bool, links: Links, traffic: Traffic, round_s: float) -> float:
         """How many usual rounds the next may last; 0 unless it is quiet."""
-        if hosts < tuning.QUIET_HOSTS:
+        if not may_rest:
             self.was_quiet = False
             return 0.0
         flows, factors = traffic.flows, links.factors

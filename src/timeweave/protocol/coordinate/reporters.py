@@ -138,6 +138,8 @@ class Reporters:
             *self._moves(now),
             *self._counts(fresh, now),
             *self._samples(latest, now),
+            b"".join([host.report.frames.units for host in fresh]),
+            b"".join([host.report.frames.unit_links for host in fresh]),
         )
 
     def advise(self, bulletin: Bulletin, gatherer_of: Callable[[int], int]) -> Iterator[None]:
@@ -188,7 +190,7 @@ class Reporters:
                     left_s = max(left_s, (1 - doing.position) / max(doing.speed, 1 / LONGEST_S))
             times_s = now - sent_s, host.heard_s - sent_s, report.round_trip_s, report.stall_s
             state = left_s, frames.noise_s, frames.waiting_bytes, report.blind_share
-            flags: tuple[int, ...] = min(frames.counted, most), frames.lossy
+            flags: tuple[int, ...] = min(frames.counted, most), frames.lossy, bool(frames.units)
             flags += report.strays, report.sprays, report.is_urgent
             rows.append((report.host, *times_s, *state, min(host.lost, MOST_LOST), *flags))
         return np.array(rows, HEARD).tobytes()

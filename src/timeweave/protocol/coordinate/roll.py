@@ -44,6 +44,12 @@ class News:
         rows["link"] = place[rows["link"]]
         return rows, self._made_s.repeat(sizes_of(self.digests, "counts", COUNT))
 
+    def units(self) -> tuple[np.ndarray, bytes, bytes]:
+        """The hosts of the reports that have UNIT rows, those rows, and their links."""
+        hosts = self.counted["host"][self.counted["has_units"]]
+        rows, links = zip(*((it.units, it.unit_links) for it in self.digests), strict=True)
+        return hosts, b"".join(rows), b"".join(links)
+
     def samples(self, place: np.ndarray) -> Samples:
         rows = joined(self.digests, "samples", DELAY)
         links = place[joined(self.digests, "paths", link_type(len(place)))]

@@ -294,6 +294,11 @@ void delay_note_loss(Spray *spray, Channel *channel, const Flow *flow);
 void delay_note_noise(Spray *spray, double difference_s);
 void delay_learn(Spray *spray, Channel *channel, const Flow *flow, Delay delay);
 
+/* gauges.c */
+typedef struct Gauge Gauge;
+void gauge_arrived(Pump *pump, const Channel *channel, const Flow *flow, Draw draw, int bytes, Delay delay);
+void gauge_lost(Pump *pump, const Message *message, Draw draw, int bytes);
+
 /* flows.c */
 void flow_init(Flow *flow);
 Flow *flow_of(Pump *pump, uint64_t group);

@@ -219,6 +219,7 @@ static void overdue(Pump *pump, Unit *unit, double now_s) {
     land(pump, unit);
     flow_lost(flow, unit->bytes);
     way_lost(pump, unit, now_s);
+    gauge_lost(pump, unit->message, unit->draw, unit->bytes);
     if (unit->tries >= SILENT_TRIES && channel->heard_s < unit->sent_s) channel_fall_silent(pump, channel, now_s);
     defer(spray, unit, unit->sent_s + DEFERRAL * flow->queue_s);
 }
@@ -253,6 +254,7 @@ static void answer(Pump *pump, Unit *unit, bool is_whole, Delay delay, double no
     Message *message = unit->message;
     int lost = 0;
     for (int i = 0; i < unit->count && !is_whole; i++) lost += !has_bit(message->got, unit->first + i);
+    if (lost) gauge_lost(pump, message, unit->draw, unit->bytes * lost / unit->count);
     way_report(pump, message->channel, unit->draw, unit->bytes, delay.queue_s + pump->spray->noise_s);
     if (unit->timer >= 0) way_answered(pump, unit, delay.queue_s, delay.trip_s), land(pump, unit);
     if (lost) flow_lost(message->flow, unit->bytes * lost / unit->count), defer(pump->spray, unit, now_s);
@@ -287,6 +289,9 @@ void unit_hear(Pump *pump, const Receipt *receipt, double arrived_s) {
     message->missing -= news;
     for (int i = 0; i < MOST_BURST && receipt->first + i < message->next; i++)
         if (receipt->got >> i & 1) set_bit(message->got, receipt->first + i);
+    Draw draw = {receipt->label.end, receipt->label.port};
+    gauge_arrived(pump, channel, message->flow, draw, bytes, delay);
+    if (!unit || unit->timer < 0) gauge_lost(pump, message, draw, -bytes);
     if (!unit || unit->timer < 0) flow_lost(message->flow, -bytes);
     flow_answered(spray, message->flow, channel, bytes, delay);
     if (unit) answer(pump, unit, is_whole, delay, now_s);

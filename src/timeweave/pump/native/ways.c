@@ -155,7 +155,7 @@ void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arriv
     Draw draw = {echo->label.end, echo->label.port};
     if (draw.end >= channel->end_count) return;
     Delay delay = delay_measure(spray, channel, echo, 0, arrived_s);
-    way_report(pump, channel, draw, 0, delay.queue_s + spray->noise_s);
+    if (!echo->label.message || !is_same(draw, channel->ahead.usual)) gauge_arrived(pump, channel, &spray->prompt, draw, 0, delay);
     if (echo->label.message && delay.sent_s > channel->ahead.sent_s - 2 * STAMP_S) {
         if (is_same(draw, channel->ahead.usual)) channel->ahead.usual_s = delay.queue_s;
         else if (delay.queue_s < channel->ahead.best_s) channel->ahead.best = draw, channel->ahead.best_s = delay.queue_s;
