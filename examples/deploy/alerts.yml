@@ -18,7 +18,18 @@ groups:
         expr: max by (name) (timeweave_job_waiting_seconds) > 60
         labels: {severity: critical}
         annotations:
-          summary: "A step of {{ $labels.name }} has waited {{ $value | humanizeDuration }}; see `timeweave why`"
+          summary: "The job {{ $labels.name }} has waited {{ $value | humanizeDuration }}; see `timeweave why`"
+      - alert: TimeweaveSickHost
+        expr: max by (name, host) (timeweave_sick_host_lost_share) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "Replace {{ $labels.host }}: it costs {{ $labels.name }} {{ $value | humanizePercentage }} of its time; see `timeweave status`"
+      - alert: TimeweavePortDamagesFrames
+        expr: sum by (name) (increase(timeweave_port_damaged_frames_total[15m])) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "Frames arrive damaged at the port {{ $labels.name }}, and are sent again; check its cable and card"
       - alert: TimeweaveJobLosingTime
         expr: sum by (name) (rate(timeweave_job_lost_seconds_total[15m])) > 0.1
         for: 5m

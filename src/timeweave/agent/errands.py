@@ -18,6 +18,7 @@ import msgspec
 from timeweave.agent.lanes import Directory, prepare_fabric, unpack_lane
 from timeweave.agent.line import Line
 from timeweave.agent.packet_loss import PacketLoss
+from timeweave.agent.stalls import Stalls
 from timeweave.agent.surveyor import Surveyor
 from timeweave.agent.threads import crew
 from timeweave.errors import TimeweaveError
@@ -51,7 +52,6 @@ from timeweave.remote.telemetry import (
     HEARTBEAT_EVERY_S,
     Heartbeat,
     HeartbeatAnswer,
-    Stall,
     TraceRequest,
     TraceUpload,
 )
@@ -63,7 +63,6 @@ RETRY_S = 0.5
 LEAVE_S = 1.0
 CONFIRM_S = 1.0  # for the controllers to say where an agent that refuses is now
 GATHER_S = 0.1  # link measurements this close together cause one replan
-STALL_S, MAX_STALLS = 0.25, 4
 FETCHES_AT_ONCE = 8
 SPREAD_S_A_HOST = 0.002  # about what the leader takes to admit an agent
 REPORTED_RANKS = 200_000  # in one request, which keeps it within the limit of a body
@@ -100,8 +99,8 @@ class Errands:
         self._cluster: Cluster | None = None
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._reports: dict[str, LinkReport] = {}  # unsent, by wiring
-        self.packet_loss = PacketLoss()
         self._said = "", 0.0  # the last error that it logged, and about when
+        self.packet_loss, self._stalls = PacketLoss(), Stalls()
         self._refreshing = asyncio.Lock()
         self._fetching = asyncio.Semaphore(FETCHES_AT_ONCE)
         self._followed: dict[str, _Followed] = {}  # by name
@@ -132,7 +131,7 @@ class Errands:
         self.node = node
         self._keep_running("heartbeat", self._beat)
         self._keep_running("second connection", self._connect_ahead)
-        self._keep_running("stalls", self._watch_for_stalls)
+        self._keep_running("stalls", partial(self._stalls.watch, node.site))
 
     async def _connect_ahead(self) -> None:
         """Or all of a job's agents would shake hands at once, as they fetch their first slices."""
@@ -316,7 +315,8 @@ class Errands:
         launches = sorted(set(map(launch_name, groups)))
         details = self.obstacles(), RELEASE, calls, self._stopping, launches
         counters = site.recent.report(now_s)
-        counters.lost_share = self.packet_loss.take()
+        counters.lost_share, counters.ports = self.packet_loss.take(), self.packet_loss.ports()
+        self._stalls.take(counters.vitals)
         beat = Heartbeat(self._registration, counters, now_s, *details, self.holdings())
         try:
             return await self._line.call(Kind.HEARTBEAT, beat, HeartbeatAnswer, CALL_TIMEOUT_S)
@@ -349,15 +349,6 @@ class Errands:
     async def _compare_grants(self) -> None:
         with contextlib.suppress(TimeweaveError):  # the next heartbeat's answer asks again
             await self.compare_grants()
-
-    async def _watch_for_stalls(self) -> None:
-        """Only this agent can tell afterwards that it stood still, and not its links."""
-        counters, now = self.node.site.recent.counters, self.node.site.world.now
-        while True:
-            due_s = now() + STALL_S
-            await asyncio.sleep(STALL_S)
-            if (late_s := now() - due_s) > STALL_S / 2:
-                counters.stalls = [*counters.stalls[1 - MAX_STALLS :], Stall(now(), late_s)]
 
     async def _tell_members(self, unknown: list[Membership]) -> None:
         with contextlib.suppress(TimeweaveError):  # then another host is asked

@@ -6,6 +6,7 @@ from collections import Counter
 from socket import inet_ntoa
 
 from timeweave.pump.pump import Pump
+from timeweave.remote.health import Port
 from timeweave.remote.locations import Locations
 
 LEAST_PACKETS = 200  # fewer could not tell a loss of 1% from chance
@@ -21,6 +22,7 @@ class PacketLoss:
     def __init__(self) -> None:
         self.sent, self.lost, self.damaged = Counter[int](), Counter[int](), Counter[int]()
         self._sent = self._lost = 0  # since the last share
+        self._most_lost = Counter[int]()
         self._source: tuple[Pump, Locations, str] | None = None
 
     def use(self, pump: Pump, locations: Locations, host: str) -> None:
@@ -36,6 +38,16 @@ class PacketLoss:
                 self.sent[port] += sent
                 self.lost[port] += lost
                 self.damaged[port] += damaged
+
+    def ports(self) -> list[Port]:
+        """As of the last `take`. Metrics would take a count that falls for a restart."""
+        self._most_lost |= self.lost
+        topology = self._source[1].topology if self._source else None
+        return [
+            Port(topology.link_name(link), link, sent, self._most_lost[link], self.damaged[link])
+            for link, sent in self.sent.items()
+            if topology and link < len(topology.rate)
+        ]
 
     def take(self) -> float:
         """The share lost since the last call that had enough packets; 0 if this one has too few.

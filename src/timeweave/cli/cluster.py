@@ -16,6 +16,7 @@ from timeweave.model.hostlist import compress
 from timeweave.remote import admin
 from timeweave.remote.obstacles import advice
 from timeweave.remote.release import RELEASE
+from timeweave.report.health import describe_move, describe_port, describe_sick
 from timeweave.report.why import NAMED, NOTABLE_S, NOTABLE_SHARE, describe_wait, duration, or_else
 
 
@@ -136,6 +137,7 @@ def status(service: Service) -> None:
         "drained": now.drained_nodes + now.drained_links,
         "spares": [f"{compress(hosts)} for {job}" for job, hosts in now.spares.items()],
         "slow links": [words + or_else(now.twins.get(name, [])) for name, words in slow],
+        "bad ports": [describe_port(port) for port in now.bad_ports],
         "faster links": [_rate_of(k) for k in now.links if k.measured_gbps > k.file_gbps],
         **{f"agents on {_release(it)}": on for it, on in now.releases.items() if it != RELEASE},
         "revoked": now.revoked,
@@ -147,6 +149,8 @@ def status(service: Service) -> None:
             lines.append(f"{title}: {', '.join(names[:12])}{more}")
     lines += [f"{line}." for line in advice(now.obstacles, "ECMP: ")]
     lines += map(describe_wait, now.waits[:NAMED])
+    lines += map(describe_sick, now.sick_hosts[:NAMED])
+    lines += map(describe_move, now.moves[-NAMED:])
     lines += map(_lateness, _notable(now.late_ranks)[:NAMED])
     lines += [
         f"versions: {now.versions} stored; fallbacks in use: {now.fallbacks}",

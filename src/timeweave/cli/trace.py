@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from pathlib import Path
 from urllib.parse import urlencode
 
@@ -10,8 +11,11 @@ import msgspec
 
 from timeweave.cli.options import FILE
 from timeweave.cli.service import Service, on_service
+from timeweave.errors import InputError
 from timeweave.model.documents import write_atomically
+from timeweave.remote.health import JobLosses
 from timeweave.remote.telemetry import Trace, Wait, Why
+from timeweave.report.health import describe_losses, describe_sick, name_loss
 from timeweave.report.trace import chrome_trace
 from timeweave.report.why import NAMED, causes, describe, describe_wait
 
@@ -19,17 +23,34 @@ job_option = click.option(
     "--job", default="", help="As given to `launch`.  [default: the last to step]"
 )
 
+UNITS_S = {"": 1, "s": 1, "m": 60, "h": 3600, "d": 86400}
+
+
+def _seconds(text: str) -> float:
+    found = re.fullmatch(r"([0-9]{1,4}(?:\.[0-9]+)?|[0-9]{1,8}(?=s?$))([smhd]?)", text)
+    if not found or float(found[1]) < 0.001:
+        raise InputError(f"--since is {text!r}, not a time such as 90s, 10m or 2h")
+    return float(found[1]) * UNITS_S[found[2]]
+
 
 @click.command()
 @job_option
 @click.option("--step", type=click.IntRange(0), help="A receipt's.  [default: the slowest lately]")
+@click.option("--since", default="10m", show_default=True, help="Such as 90s, 10m or 2h.")
 @on_service()
-def why(service: Service, job: str, step: int | None) -> None:
-    """Say why a step was slow, naming the rank, host or link."""
-    query = urlencode({"job": job, "step": "" if step is None else step})
+def why(service: Service, job: str, step: int | None, since: str) -> None:
+    """Say what is wrong with a job now, what it has lost time to, and why a step was slow."""
+    asked = {"job": job, "step": "" if step is None else step, "since_s": f"{_seconds(since):.3f}"}
+    query = urlencode(asked)
     answer = service.call("GET", f"/v1/why?{query}")
     waits = msgspec.convert(answer.get("waits", []), list[Wait])
     lines = [describe_wait(wait) for wait in waits[:NAMED]]
+    if "job" in answer:
+        losses = msgspec.convert(answer["job"], JobLosses)
+        for entry, lost in zip(answer["job"]["lost"], losses.lost, strict=True):
+            entry["words"] = name_loss(lost)
+        lines += map(describe_sick, losses.sick[:NAMED])
+        lines += describe_losses(losses) if step is None else ()
     if "step" in answer:
         found = msgspec.convert(answer, Why)
         answer["causes"] = [{"cost_s": it.cost_s, "cause": str(it)} for it in causes(found)]

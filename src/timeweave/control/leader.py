@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import time
 
 import msgspec
 import numpy as np
@@ -14,6 +15,7 @@ from timeweave.control.groups.membership.rendezvous import Rendezvous
 from timeweave.control.groups.metrics.surveys import Surveys
 from timeweave.control.groups.metrics.telemetry import Telemetry
 from timeweave.control.groups.running import Groups
+from timeweave.control.health.health import Health
 from timeweave.control.planning.choices import Choices
 from timeweave.control.planning.jobs import Jobs
 from timeweave.control.planning.loop import Planning
@@ -40,11 +42,13 @@ from timeweave.model.recabling import Recabling
 from timeweave.model.topology import BYTES_PER_S_PER_GBPS, Topology
 from timeweave.remote import admin
 from timeweave.remote.statedir import StateDir
+from timeweave.remote.telemetry import Wait
 
 log = logging.getLogger(__name__)
 
 CONFIRM_EVERY_S = 1.0
 TRIM_EVERY_S = 10.0
+SHOWN_MOVES_S = 24 * 3600.0
 
 
 class Leader:
@@ -69,6 +73,14 @@ class Leader:
         self.versions = Versions(catalog, groups, planning)
         self.submits = Submits(catalog, cluster, planning, self.jobs, self.versions)
         self.choices = Choices(catalog, cluster, planning, self.jobs, self.versions)
+        unix_s = time.time() - time.monotonic()  # so that a term's clock never jumps
+        self.health = Health(
+            lambda: time.monotonic() + unix_s,
+            catalog.faults,
+            catalog.moves,
+            lambda: cluster.topology.racks,
+            self._choose_coordinators,
+        )
         self.rendezvous = Rendezvous(
             catalog.store,
             groups.running,
@@ -76,6 +88,7 @@ class Leader:
             lambda: frozenset(cluster.settings.drained_hosts),  # even those that have gone
             is_submitted=lambda job: job in catalog.jobs,
             are_joined=self._are_joined,
+            health=self.health,
         )
         self.telemetry = Telemetry()
         self.surveys = Surveys()
@@ -112,6 +125,7 @@ class Leader:
                     await self.catalog.settle()
                     self.planning.assignments.replace_lost()
                 self.changes.forget_old()
+                self.health.tidy(self.groups.running())
                 await self.versions.trim()
                 if self.cluster.text and self.cluster.file in self.catalog.blobs.lost:
                     await self.catalog.blobs.put(self.cluster.text)
@@ -137,6 +151,10 @@ class Leader:
         self.planning.refresh()
         applied.revision = self.cluster.settings.revision
         return applied
+
+    def _choose_coordinators(self) -> None:
+        self.cluster.epoch += 1
+        self.planning.poke()
 
     def _are_joined(self, job: str, host: str, other: str) -> bool:
         """Without drained links, and those that the job avoids."""
@@ -224,7 +242,7 @@ class Leader:
                 for link, factor in cluster.measured.items()
             ],
             late_ranks=self.telemetry.late_ranks(),
-            waits=self.telemetry.waits(self.catalog.groups),
+            waits=self.waits(),
             slowing_links=slowing,
             obstacles=self.telemetry.obstacles(cluster.heard_hosts()),
             releases=self.telemetry.releases(cluster.heard_hosts()),
@@ -232,8 +250,18 @@ class Leader:
             waiting_grants=self.grants.waiting_names(),
             drained_nodes=list(cluster.settings.drained_nodes),
             spares=self.rendezvous.spares(),
+            bad_ports=self.telemetry.bad_ports(),
+            sick_hosts=self.health.sick_hosts(),
+            moves=self.health.moves(SHOWN_MOVES_S),
             twins=self.twins([*(link.name for link in slow), *slowing]),
         )
+
+    def waits(self, job: str = "") -> list[Wait]:
+        """The longest first."""
+        stopped = self.rendezvous.standstills.waits(time.monotonic())
+        waits = [it for it in stopped if job in ("", it.job)]
+        waits += self.telemetry.waits(self.catalog.groups, job)
+        return sorted(waits, key=lambda wait: -wait.waited_s)
 
     def twins(self, links: list[str]) -> dict[str, list[str]]:
         """For each of these links, those that the running jobs' traffic cannot tell from it."""

@@ -190,6 +190,15 @@ class HostCall:
         none, unfed = _NO_FEEDS * len(inputs), _NO_FEEDS[:1] * len(scratch)
         return Buffers(buffers, inputs + none + unfed + outputs + unfed)
 
+    @property
+    def load_bytes(self) -> int:
+        """The most that one of the host's ranks sends or gets. 0 if all hosts' are the same."""
+        if self.counts is None and not self.tokens:
+            return 0
+        sent, got = max(map(len, self.data)), max(map(len, self.out))
+        is_broadcast = sent >= (self.roster.size - 1) * got  # which gives its root no more work
+        return got if is_broadcast else max(sent, got)
+
     def counts_for(self, position: int) -> bytes:
         assert self.counts is not None
         return self.counts[:, 0, self.roster.ranks(position)].tobytes()

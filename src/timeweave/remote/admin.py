@@ -8,6 +8,7 @@ import msgspec
 
 from timeweave.model.experts import Experts
 from timeweave.model.workload import Collective
+from timeweave.remote.health import Move, Port, SickHost
 from timeweave.remote.obstacles import Obstacle
 from timeweave.remote.telemetry import Wait
 
@@ -238,3 +239,6 @@ class Status(msgspec.Struct):
     spares: dict[str, list[str]] = {}  # by job, the hosts that wait as spares
     twins: dict[str, list[str]] = {}  # by slow link, others of which one may be slow in its place
     waiting_grants: list[str] = []  # names, while the controllers have no list of grants
+    bad_ports: list[Port] = []
+    sick_hosts: list[SickHost] = []  # that still have ranks; the costliest first
+    moves: list[Move] = []  # of the last day, in order

@@ -8,6 +8,7 @@ import msgspec
 
 from timeweave.model.hostlist import compress
 from timeweave.model.membership import Membership
+from timeweave.remote.health import GroupDelays, Port, Vitals
 from timeweave.remote.messages import Registration
 from timeweave.remote.obstacles import Obstacle
 from timeweave.remote.rendezvous import Holding, name_ranks
@@ -74,6 +75,8 @@ class SlowStep(msgspec.Struct):
     held_up: HeldUp | None = None
     saved_share: float = 0.0  # by packing, of what the root sent over the busiest links
     yielded_s: float = 0.0  # for which the root held it back for calls of a higher priority
+    uneven_s: float = 0.0  # what its real counts needed beyond `planned_s`
+    busiest_host: str = ""  # whose counts needed the most
 
 
 class OpenCall(msgspec.Struct):
@@ -89,12 +92,19 @@ class OpenCall(msgspec.Struct):
 
 
 Awaited = Literal[
-    "ranks", "ranks in other calls", "a schedule", "data", "the commit", "silent hosts"
+    "ranks",
+    "ranks in other calls",
+    "a schedule",
+    "data",
+    "the commit",
+    "silent hosts",
+    "lost ranks",
+    "a reform",
 ]
 
 
 class Wait(msgspec.Struct):
-    """A step that is overdue now."""
+    """A step that is overdue now, or with a `step` of -1, a launch that can begin none."""
 
     job: str
     members: str
@@ -105,6 +115,7 @@ class Wait(msgspec.Struct):
     ranks: list[int] = []  # the rank ids that have not called
     hosts: list[str] = []  # theirs, or those that lack data
     silent: list[str] = []  # its hosts whose heartbeats are overdue
+    why: str = ""  # a reform waits
 
 
 class Stall(msgspec.Struct):
@@ -128,6 +139,9 @@ class Counters(msgspec.Struct):
     usage: Usage = msgspec.field(default_factory=Usage)  # since the last heartbeat
     saved_bytes: int = 0  # that packing took off `sent_bytes`
     lost_share: float = 0.0  # of its agent's packets of data, lately
+    delays: list[GroupDelays] = []  # under this root, since the last heartbeat
+    ports: list[Port] = []
+    vitals: Vitals = msgspec.field(default_factory=Vitals)
 
 
 class Heartbeat(msgspec.Struct):

@@ -40,6 +40,10 @@ def causes(why: Why) -> list[Cause]:
     own = [
         (step.late_s - held_s, late),
         (step.planning_s, "it waited for a schedule, as the first call of its kind"),
+        (
+            _uneven_s(step),
+            f"its counts were uneven, with the most data for the host {step.busiest_host}",
+        ),
         (_yielded_s(step), "it gave way to its job's calls of a higher priority"),
         (_overrun_s(step), _slow_data(why)),
     ]
@@ -73,6 +77,11 @@ def describe(why: Why) -> str:
 
 
 def describe_wait(wait: Wait) -> str:
+    if wait.step < 0:
+        lost = f"lacks {name_ranks(wait.ranks)}, and needs a spare or a replacement"
+        problem = f"cannot reform: {wait.why}" if wait.why else lost
+        stood = f"has stood still for {wait.waited_s:.0f} s"
+        return f"waiting now: the job {wait.job!r} {stood}. It {problem}"
     absent = f"{name_ranks(wait.ranks)} on {_few(wait.hosts)} to call"
     silent = f"word from {_few(wait.silent)}: frozen, dead or cut off"
     whom = {
@@ -112,11 +121,15 @@ def _circumstances(why: Why) -> list[str]:
 
 def _overrun_s(step: SlowStep) -> float:
     """What is left for the network and the hosts to explain."""
-    return _beyond_plan_s(step) - _yielded_s(step)
+    return _beyond_plan_s(step) - _uneven_s(step) - _yielded_s(step)
+
+
+def _uneven_s(step: SlowStep) -> float:
+    return min(step.uneven_s, max(_beyond_plan_s(step), 0.0))
 
 
 def _yielded_s(step: SlowStep) -> float:
-    return min(step.yielded_s, max(_beyond_plan_s(step), 0.0))
+    return min(step.yielded_s, max(_beyond_plan_s(step) - step.uneven_s, 0.0))
 
 
 def _beyond_plan_s(step: SlowStep) -> float:

@@ -42,7 +42,12 @@ from timeweave.client.elastic.state import State
 from timeweave.client.group import Group, connect
 from timeweave.client.reformed import Reformed
 from timeweave.client.session.agent_socket import Revoked
-from timeweave.client.session.environment import Identity, count_spares, this_process
+from timeweave.client.session.environment import (
+    Identity,
+    count_spares,
+    read_replace_sick,
+    this_process,
+)
 from timeweave.client.session.joining import Admission, Joiner
 from timeweave.client.session.pending import owed_callbacks
 from timeweave.client.session.rejoining import Rejoining
@@ -136,7 +141,7 @@ def check_options(rejoin_timeout_s: float, keywords: dict[str, Any]) -> None:
 
 @contextmanager
 def joined(
-    spares: int | None, rejoin_timeout_s: float, keywords: dict[str, Any]
+    spares: int | None, replace_sick: bool | None, rejoin_timeout_s: float, keywords: dict[str, Any]
 ) -> Iterator[Group]:
     """Yields the group of the launch's run, once that has admitted this process.
 
@@ -144,10 +149,12 @@ def joined(
     if the run is over.
     """
     check_options(rejoin_timeout_s, keywords)
+    keeps_sick = not read_replace_sick(replace_sick)
     requests: list[Join] = []
 
     def join(identity: Identity, request: Join) -> Group:
-        requests.append(request := first_request(identity, request, spares))
+        request = replace(first_request(identity, request, spares), keeps_sick=keeps_sick)
+        requests.append(request)
         key = this_process(), identity.state.path, request.group, identity.launch_id, request.ranks
         if key in launches_run:
             raise InputError(ONE_RUN)
@@ -358,12 +365,13 @@ class Loop:
     def await_ranks(self, why: str) -> None:
         """Rule 7. Returns once the launch has all of its ranks, or has ended."""
         due_s: dict[int, float] = {}  # of each rank that is missing
-        told = ""
+        told, began_s = "", time.monotonic()
         while self._lacks_ranks and not self._has_ended:
             ranks = set(range(self.group._identity.size)) - set(self.group.members)
             latest_s = time.monotonic() + self._rejoin_timeout_s
             due_s = {rank: due_s.get(rank, latest_s) for rank in ranks}
             missing, until_s = name_ranks(ranks), min(due_s.values())
+            self.group._channel.seat.lacking = tuple(sorted(ranks)), began_s
             if missing != told and self.group.rank == 0:
                 left_s = max(until_s - time.monotonic(), 0)
                 log.warning(AWAITING, told := missing, left_s, self.group.launch_id)

@@ -24,6 +24,7 @@ def run(
     restore: Restore | None = None,
     on_failure: Callable[[CollectiveError], object] | None = None,
     spares: int | None = None,
+    replace_sick: bool | None = None,
     min_size: int = 0,
     rejoin_timeout_s: float = 300.0,
     **keywords: Any,
@@ -42,10 +43,10 @@ def run(
     if until is not None and not callable(until):
         raise InputError(f"until must be a function of the state, not {type(until).__name__}")
     last, options = loops.read_steps(steps), (restore, on_failure, min_size, rejoin_timeout_s)
-    loop = None
+    loop, keywords["min_size"] = None, min_size
     try:
         with (
-            loops.joined(spares, rejoin_timeout_s, keywords | {"min_size": min_size}) as group,
+            loops.joined(spares, replace_sick, rejoin_timeout_s, keywords) as group,
             closing(loop := Loop(group, state, last, *options, until=until)),
         ):
             while loop.begin_step():

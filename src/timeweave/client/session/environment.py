@@ -164,6 +164,17 @@ def identify(
     )
 
 
+def read_replace_sick(wanted: bool | None) -> bool:
+    """This, or else TIMEWEAVE_REPLACE_SICK, or else True. Raises InputError."""
+    if wanted is None:
+        if (text := os.environ.get("TIMEWEAVE_REPLACE_SICK") or "1") not in ("0", "1"):
+            raise InputError(f"TIMEWEAVE_REPLACE_SICK is {text!r}, not 0 or 1")
+        return text == "1"
+    if not isinstance(wanted, bool):
+        raise InputError(f"replace_sick is {wanted!r}, not True or False")
+    return wanted
+
+
 def count_spares(spares: int | None, identity: Identity) -> int:
     """How many of the launch's last ranks are spares."""
     if spares is None:

@@ -306,6 +306,7 @@ class Seat:
         self._sign_ticket = secrets.token_hex(6)
         # The rest is for `run`, and as in `Join` and `Answer`.
         self.admission, self.has_stepped = answer, False
+        self.lacking: tuple[tuple[int, ...], float] | None = None  # ranks it waits for; since when
         self.custody: Custody | None = None
 
     @property
@@ -355,6 +356,8 @@ class Seat:
     def somebody_waits(self) -> bool:
         """Whether a reform would now admit a process. It may block for some seconds."""
         peek = self.request(peeks=True, protocol=ipc.PROTOCOL, has_stepped=self.has_stepped)
+        if lacking := self.lacking:
+            peek = replace(peek, lacks=lacking[0], lacked_s=time.monotonic() - lacking[1])
         return bool(self.new_joiner().ask_once(peek, 5 * POLL_S).replacements)
 
     def announce_end(self, generation: int, timeout_s: float) -> None:

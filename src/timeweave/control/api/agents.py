@@ -27,6 +27,9 @@ def watch(
 ) -> None:
     """`connection` is a task that lasts as long as the agent's connection."""
     deaths, line = leader.rendezvous.deaths, (agent.host, agent.incarnation, connection)
+    known = leader.catalog.agents.get(agent.host, agent).incarnation
+    if known != agent.incarnation and not deaths.has_stopped_in_order(known):
+        leader.health.note_crash(agent.host, known)
     if deaths.hear_agent(*line, stopping):
         connection.add_done_callback(lambda _: deaths.note_closed(*line))
 
@@ -72,6 +75,7 @@ def hear_heartbeat(
         leader.planning.poke()
     leader.groups.note_launches(agent.host, heartbeat.launches)
     leader.rendezvous.note_holdings(agent.host, heartbeat.holdings)
+    leader.health.hear(heartbeat)
     traces = leader.telemetry.hear(heartbeat)
     answer = HeartbeatAnswer(traces, leader.surveys.running, cluster.settings.revision)
     answer.file, answer.compare_grants = cluster.file, leader.grants.wants_word_from(agent)

@@ -26,7 +26,7 @@ from timeweave.model.topology_file import decode_topology
 from timeweave.remote import admin, grants, messages, rendezvous, survey, telemetry
 from timeweave.remote.changes import TICKET_PATH
 from timeweave.remote.connection import Refused
-from timeweave.remote.credentials import grant_in, named_in
+from timeweave.remote.credentials import foreign, grant_in, named_in
 
 MAX_BODY_BYTES = 4 << 20
 PROMPT_BODY_BYTES = 64 << 10  # it comes with its headers, unless something has held it up
@@ -156,7 +156,11 @@ async def get_trace(leader: Leader, request: web.Request) -> object:
 async def explain_step(leader: Leader, request: web.Request) -> object:
     step = request.query.get("step", "")
     require(re.fullmatch(r"[0-9]{0,19}", step), f"{step[:40]!r} is not a step's number")
-    return await explain(leader, request.query.get("job", ""), int(step) if step else None)
+    since = request.query.get("since_s", "600")
+    is_time = re.fullmatch(r"[0-9]{1,9}(\.[0-9]*)?", since) and float(since) > 0
+    require(is_time, f"since_s is {since[:40]!r}, not a number of seconds above 0")
+    job = request.query.get("job", "")
+    return await explain(leader, job, int(step) if step else None, float(since))
 
 
 @endpoint("POST", "/v1/traces/{id}", settles=False)
@@ -185,9 +189,11 @@ async def join_group(leader: Leader, request: web.Request) -> object:
     return msgspec.Raw(await leader.rendezvous.join(body, owner, request.task))
 
 
-@endpoint("GET", rendezvous.LAUNCHES_PATH, settles=False)
+@endpoint("GET", rendezvous.LAUNCHES_PATH, settles=False, for_launches=True)
 async def list_launches(leader: Leader, request: web.Request) -> object:
-    return await leader.rendezvous.launches()
+    """A launch's id admits a replacement, so a granted user sees only that user's own."""
+    owner, launches = name_of(request), await leader.rendezvous.launches()
+    return [it for it in launches if not foreign(owner, it.group)]
 
 
 @endpoint("POST", rendezvous.PRESENCE_PATH, settles=False)

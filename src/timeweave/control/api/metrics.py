@@ -72,7 +72,12 @@ class _Snapshot(Collector):
         steps = {rank: it.late_s / it.planned_s for rank, it in ranks.items() if it.planned_s > 0}
         yield _gauge("rank_late_steps", "The same, over the planned time of a step", labels, steps)
         waits_s = {(wait.job,): wait.waited_s for wait in reversed(status.waits)}
-        yield _gauge("job_waiting_seconds", "A job's longest overdue step", ["name"], waits_s)
+        yield _gauge("job_waiting_seconds", "A job's longest wait now", ["name"], waits_s)
+        sick = {(it.job, it.host, it.symptom): it.share for it in status.sick_hosts}
+        text = "The share of a job's time that it loses to a sick host"
+        yield _gauge("sick_host_lost_share", text, ["name", "host", "symptom"], sick)
+        moves = Tally((it.job,) for it in status.moves if it.to)
+        yield _gauge("job_moves", "Hosts that a job has left for spares in a day", ["name"], moves)
         shares = {(job.name,): job.share for job in status.jobs}
         yield _gauge("job_share", "A job's share of its most contended link", ["name"], shares)
         for name, text, value in (
@@ -99,6 +104,19 @@ class _Snapshot(Collector):
             family = CounterMetricFamily(f"timeweave_agent_{name}", text, labels=["host"])
             for host, counters in agents.items():
                 family.add_metric([host], getattr(counters, name))
+            yield family
+        for name, field, text in (
+            ("sent_packets", "sent", "Packets of data that left by a host's port"),
+            ("lost_packets", "lost", "Those of them that were lost on their way"),
+            (
+                "damaged_frames",
+                "damaged",
+                "Frames that came in by the port, and failed their check",
+            ),
+        ):
+            family = CounterMetricFamily(f"timeweave_port_{name}", text, labels=["link", "name"])
+            for port in (port for counters in agents.values() for port in counters.ports):
+                family.add_metric([str(port.link), port.name], getattr(port, field))
             yield family
 
 

@@ -3,14 +3,18 @@
 from __future__ import annotations
 
 import asyncio
+import time
+from math import inf
 
 import numpy as np
 from msgspec.structs import asdict
 
+from timeweave.control.groups.metrics.slowness import CURRENT_S, LATELY_S
 from timeweave.control.leader import Leader
 from timeweave.control.state.records import Plan
 from timeweave.model.topology import PS_PER_S, Topology
 from timeweave.remote.connection import Refused
+from timeweave.remote.health import JobLosses, Lost
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S, Why
 
 HEARTBEAT_SLACK_S = 0.5
@@ -18,19 +22,32 @@ SLOW = 0.95
 LONG_ROUND_TRIP_S = 200e-6  # at 100 Gb/s, most of a default socket buffer is then in flight
 
 
-async def explain(leader: Leader, job: str, step: int | None) -> dict[str, object]:
+async def explain(leader: Leader, job: str, step: int | None, since_s: float) -> dict[str, object]:
     await asyncio.sleep(HEARTBEAT_EVERY_S + HEARTBEAT_SLACK_S)  # the step may just have ended
-    waits = leader.telemetry.waits(leader.catalog.groups, job)
+    waits, slowness = leader.waits(job), leader.telemetry.slowness
     try:
-        chain = leader.telemetry.slowness.why(job, step)
+        losses = _losses(leader, job := slowness.latest_job(job), since_s)
+        # While a host is sick, an older step would only tell of something else.
+        chain = slowness.why(job, step, CURRENT_S if losses.sick else min(since_s, LATELY_S))
     except Refused:
+        if step is None and (losses := _losses(leader, job, since_s)).lost:
+            return {"waits": waits, "job": losses}
         if waits:
             return {"waits": waits}
         raise
     for why, earlier in zip(chain, [*chain[1:], None], strict=True):
         why.earlier = earlier
         _add_circumstances(why, leader)
-    return asdict(chain[0]) | {"waits": waits}
+    return asdict(chain[0]) | {"waits": waits, "job": losses}
+
+
+def _losses(leader: Leader, job: str, since_s: float) -> JobLosses:
+    losses, now_s = leader.health.losses(job, since_s), time.monotonic()
+    if totals := leader.telemetry.totals.jobs.get(job):
+        lost_s, ended_s = totals.lost["failure"].since(now_s - since_s)
+        losses.lost += [Lost("failure", lost_s, ago_s=now_s - ended_s)] * (lost_s > 0)
+    losses.lost.sort(key=lambda it: -it.lost_s)
+    return losses
 
 
 def _add_circumstances(why: Why, leader: Leader) -> None:
@@ -104,6 +121,8 @@ def _add_links(why: Why, plan: Plan, leader: Leader) -> None:
     for link in used.tolist():
         name = topology.link_name(link)
         factor = met.get(name, min(now[link], planned[link]))
+        if name not in met and (leader.cluster.rated_s_ago(link) or inf) < why.ago_s - CURRENT_S:
+            factor = planned[link]  # it slowed long after this step
         if factor < SLOW * planned[link]:
             why.unplanned.append(name)
         if factor < SLOW * max(planned[link], 1):

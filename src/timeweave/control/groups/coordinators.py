@@ -38,6 +38,7 @@ class _Circle:
 class Coordinators:
     def __init__(self, catalog: Catalog, cluster: ClusterState) -> None:
         self._by_host, self._cluster = catalog.coordinators, cluster
+        self._faults = catalog.faults
         self._circles: dict[str, _Circle] = {}  # by group
         link_count = len(cluster.topology.rate)
         self._users = np.zeros(link_count, np.int32)  # groups on each link
@@ -94,7 +95,10 @@ class Coordinators:
         return any(map(self._cluster.is_live, (*hosts, *earlier)))
 
     def _choose(self, circle: _Circle) -> bool:
-        """The present list comes first, then those that served these hosts, then the fastest."""
+        """The present list comes first, then those that served these hosts, then the fastest.
+
+        A host that a job has left for its sickness comes last.
+        """
         cluster, before = self._cluster, circle.coordinators
         hosts = dict.fromkeys(host for it in circle.groups.values() for host in it.hosts)
         earlier = Counter(self._by_host[host] for host in hosts if host in self._by_host)
@@ -105,6 +109,7 @@ class Coordinators:
         fastest = sorted(hosts, key=lambda h: (h in drained, h in roots, -rate[index[h]]))
         candidates = [*before, *(host for it, _ in earlier.most_common() for host in it), *fastest]
         fit = [h for h in dict.fromkeys(candidates) if h not in leaving and cluster.is_live(h)]
+        fit.sort(key=lambda h: h in self._faults and self._faults[h].was_sick)
         circle.coordinators = tuple(fit[:LIST_LENGTH])
         if circle.coordinators != before:
             self._remember(circle, circle.groups)

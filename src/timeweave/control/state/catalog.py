@@ -30,6 +30,8 @@ from timeweave.control.state.records import (
     ClusterSettings,
     Demand,
     Group,
+    HostFaults,
+    LaunchMoves,
     LinkFactors,
     Plan,
     Receipt,
@@ -137,6 +139,8 @@ class Catalog:
         self.coordinators = Table(self, "coordinators/", tuple[str, ...])  # by the host served
         self.factors = Table(self, "factors/", LinkFactors)  # by the node that the links leave
         self.receipts = Table(self, "receipts/", Receipt)  # by lane
+        self.faults = Table(self, "faults/", HostFaults)  # by host
+        self.moves = Table(self, "moves/", LaunchMoves)  # by the launch's name
         self.size_bytes = 0  # of all records, as stored
         self._term, self._stamp = ABSENT, 0.0
         self._unsaved: dict[str, bytes | None] = {}

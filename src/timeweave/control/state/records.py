@@ -18,6 +18,7 @@ from timeweave.model.experts import Experts
 from timeweave.model.membership import Membership
 from timeweave.model.workload import WIDE_HOSTS, Collective
 from timeweave.remote.admin import NamedLink
+from timeweave.remote.health import Move
 from timeweave.remote.messages import Outline, PlanKey, digest, shape_of
 
 MESSAGE_COST_S = 1e-5  # what an agent spends on a frame
@@ -288,3 +289,20 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     @property
     def drained_nodes(self) -> tuple[str, ...]:
         return (*self.drained_hosts, *self.drained_switches)
+
+
+class HostFaults(msgspec.Struct, frozen=True):
+    """A host's failures and sicknesses of the last week."""
+
+    count: int = 0
+    launch: str = ""  # that last lost the host, as in its memberships
+    streak: int = 0  # of the latest faults, which followed each other closely
+    last_s: float = 0.0  # Unix time
+    rest_s: float = 0.0  # from then, for which it takes no sick host's ranks
+    incarnation: int = -1  # of the agent that last failed
+    was_sick: bool = False
+
+
+class LaunchMoves(msgspec.Struct, frozen=True):
+    launch: str  # as in its memberships
+    moves: tuple[Move, ...]

@@ -10,17 +10,26 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from timeweave.protocol.advice import unpack
+from timeweave.protocol.advice import BY_LINK, unpack
 from timeweave.protocol.fabric import Fabric
 from timeweave.protocol.slices import LINK, Summary
 
 # A plan's time beyond its busiest link's is partly waits for buffers, which grow with the call. The
 # rest is latency, which is nearly all of a small plan's.
 MOST_STRETCH = 8
+VOTED_LINKS = 16  # a host's ports, and its rack's uplinks, both ways
+
+
+def heaviest(load: bytes) -> bytes:
+    """As much of a host's load as a vote has room for."""
+    if len(load) <= VOTED_LINKS * BY_LINK.itemsize:
+        return load
+    table = np.frombuffer(load, BY_LINK)
+    return table[np.argpartition(table["value"], -VOTED_LINKS)[-VOTED_LINKS:]].tobytes()
 
 
 def planned_for(summary: Summary, fabric: Fabric, loads: Iterable[bytes]) -> float:
-    rate, planned = np.array(fabric.rate, float), np.frombuffer(summary.links, LINK)
+    rate, planned = fabric.topology.rate.astype(float), np.frombuffer(summary.links, LINK)
     rate[planned["link"]] = planned["bytes_per_s"]
     link_bytes = np.bincount(*unpack(b"".join(loads)), len(rate))
     usable = rate > 0

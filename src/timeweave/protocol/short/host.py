@@ -12,6 +12,7 @@ from timeweave.protocol import tuning
 from timeweave.protocol.exchange.library import native as exchange_functions
 from timeweave.protocol.liveness.timers import Clock, Timer
 from timeweave.protocol.short import library
+from timeweave.protocol.telemetry.delays import SAMPLE_GAP_S
 from timeweave.protocol.world import World
 from timeweave.pump.library import native as pump_functions
 from timeweave.pump.pump import Lane
@@ -49,6 +50,7 @@ class ShortSteps:
             *map(library.address_of_function, functions),
             self._world.pump.address,
             *(self._key, _BUCKETS_S, len(self._key), len(STEP_BUCKETS_S), tuning.SAMPLED_STEPS),
+            SAMPLE_GAP_S,
         )
         self.address = ctypes.addressof(self.c)
         self._world.pump.collect = self._collect

@@ -17,7 +17,9 @@ from timeweave.protocol.calls import Roster
 from timeweave.protocol.short import library
 from timeweave.protocol.short.host import ShortSteps
 from timeweave.protocol.short.shapes import Shape
+from timeweave.protocol.slices import Summary
 from timeweave.protocol.telemetry.attendance import Arrival
+from timeweave.protocol.telemetry.delays import Sample
 from timeweave.protocol.telemetry.recent import Record, Sent
 from timeweave.protocol.world import NO_SAVING, Link, Saving
 from timeweave.pump.library import address_of
@@ -45,7 +47,7 @@ class Finished(NamedTuple):
     sent: Sent
     votes: dict[int, tuple[Vote, float]]  # by host, with when each came
     planned_s: float
-    busiest_bytes: int
+    summary: Summary
     saving: Saving = NO_SAVING
     yielded_s: float = 0.0
 
@@ -117,6 +119,16 @@ class Lease:
         kept = ((step.number, place) for place, step in enumerate(self.c.steps) if step.committed_s)
         return [self._finished(place) for number, place in sorted(kept) if number >= self.first]
 
+    def samples(self, began_s: float) -> list[Sample]:
+        """Since the last call. The step before the lease committed at `began_s`."""
+        c, found = self.c, []
+        for it in c.samples[: c.sample_count]:
+            shape, called_s = self.shapes[it.shape], np.array(it.called_s[: c.hosts])
+            times_s = max(it.previous_s, began_s), it.committed_s, shape.c.planned_s
+            found.append(Sample(shape.ran.compiled.summary, called_s, *times_s))
+        c.sample_count = 0
+        return found
+
     def _finished(self, place: int) -> Finished:
         step = self.c.steps[place]
         shape, sends = self.shapes[step.shape], step.sends
@@ -127,7 +139,7 @@ class Lease:
         frames = self._logs[place, :sends].tobytes(), self._lengths[place, :sends].copy()
         sent = Sent(step.sent_bytes, paths.fabric.topology, paths.paths, step.committed_s, *frames)
         votes = {} if self._roster.me else self.votes(step.number)
-        return Finished(record, sent, votes, shape.c.planned_s, step.busiest_bytes)
+        return Finished(record, sent, votes, shape.c.planned_s, shape.ran.compiled.summary)
 
     def votes(self, number: int) -> dict[int, tuple[Vote, float]]:
         step = self.step(number)

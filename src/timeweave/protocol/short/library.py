@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 MAX_RANKS, MAX_SENDS, KEPT_STEPS, BUCKETS = 64, 256, 16, 32
+TIMED_STEPS, MAX_HOSTS = 16, 64
 MAX_EVENTS, EVENT_BYTES, QUEUE_BYTES, MESSAGE_BYTES = 256, 40, 8192, 512
 WAITING, RUNNING, HELD, CONFIRMED = range(4)
 
@@ -36,7 +37,7 @@ Recipe = _structure(
 )
 Totals = _structure(
     "Totals",
-    ("steps sent_bytes resends", c_int64),
+    ("steps sent_bytes resends load_bytes", c_int64),
     ("buckets", c_int64 * BUCKETS),
     ("took_s", c_double),
 )
@@ -61,7 +62,7 @@ Step = _structure(
     "Step",
     ("number shape", c_int64),
     ("first_called_s called_s held_s committed_s", c_double),
-    ("last_rank size busiest_bytes sent_bytes resends sends", c_int64),
+    ("last_rank size load_bytes sent_bytes resends sends", c_int64),
     ("balance voters confirmers", c_uint64),
     ("votes", ctypes.POINTER(Vote)),
     ("log lengths", c_void_p),
@@ -74,6 +75,12 @@ Caller = _structure(
     ("queue", c_void_p),
 )
 Targets = _structure("Targets", ("packed", c_char_p), ("count", c_int64))
+Timed = _structure(
+    "Timed",
+    ("shape", c_int64),
+    ("previous_s committed_s", c_double),
+    ("called_s", c_double * MAX_HOSTS),
+)
 Lease = _structure(
     "Lease",
     ("hosts witnesses ranks first_rank all_ranks", c_int64),
@@ -94,6 +101,8 @@ Lease = _structure(
     ("tables", c_void_p),
     ("is_wanted has_lost_frames gone", c_int64),
     ("steps", Step * KEPT_STEPS),
+    ("sample_count", c_int64),
+    ("samples", Timed * TIMED_STEPS),
 )
 Host = _structure(
     "Host",
@@ -101,6 +110,7 @@ Host = _structure(
     ("pump", c_void_p),
     ("key buckets_s", c_char_p),
     ("key_bytes bucket_count sampled_steps", c_int64),
+    ("sample_gap_s", c_double),
     ("leases", c_char_p),
     ("lease_count is_wanted open_steps", c_int64),
     ("active_s", c_double),

@@ -1,1 +1,1 @@
-"""What an agent keeps for `status`, `why` and `trace`. Nothing is decided by it."""
+"""What an agent keeps for `status`, `why`, `trace` and the search for sick hosts."""

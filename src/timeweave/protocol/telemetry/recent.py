@@ -19,9 +19,12 @@ from timeweave.model.topology import Topology
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.slices import Path
 from timeweave.protocol.telemetry.attendance import new_log
+from timeweave.protocol.telemetry.delays import Delays
 from timeweave.protocol.telemetry.meter import Meter
 from timeweave.protocol.world import Saving
 from timeweave.pump.tables import LOGGED
+from timeweave.remote.health import Vitals
+from timeweave.remote.rendezvous import launch_name
 from timeweave.remote.telemetry import (
     ENDED_S,
     Counters,
@@ -35,6 +38,7 @@ MAX_GROUPS = 8
 MAX_FRAMES = 4096  # of one step; a longer log is thinned evenly
 KEEP_S = 15.0  # before a group's latest step: longer than it takes to ask every host
 
+LEAST_LOAD_BYTES = 256  # so that a few bytes more, as of a gathered loss, are no load
 SLOWEST_OF_S = 1.0
 MAX_TIMED, REPORTED_STEPS, REPORTED_GROUPS = 1024, 64, 16
 
@@ -140,6 +144,8 @@ class Recent:
         self.counters, self.attended = Counters(), new_log()
         self.meter = Meter()
         self._slowest: dict[tuple[int, float], SlowStep] = {}  # by group and second
+        self._delays: dict[int, Delays] = {}  # these two by group, since the last report
+        self._loads: dict[int, tuple[Roster, int, int]] = {}  # steps with counts, and their bytes
         # Each group's steps by k, the latest last; and the group that committed latest is last.
         self._groups: dict[int, tuple[Roster, dict[int, Kept]]] = {}
 
@@ -177,6 +183,16 @@ class Recent:
         is_open = history and history[-1].committed_s is None
         self.meter.failed(roster.membership, history[-1].called_s if is_open else now, now)
 
+    def note_load(self, roster: Roster, load_bytes: int, steps: int = 1) -> None:
+        """The sum of so many steps' `HostCall.load_bytes`."""
+        _, count, total_bytes = self._loads.get(roster.id, (roster, 0, 0))
+        _put(self._loads, roster.id, (roster, count + steps, total_bytes + load_bytes))
+
+    def delays(self, roster: Roster) -> Delays:
+        if roster.id not in self._delays:
+            _put(self._delays, roster.id, Delays(roster))
+        return self._delays[roster.id]
+
     def note_lateness(self, group: int, lateness: GroupLateness) -> None:
         _put(self.counters.late, str(group), lateness)
 
@@ -201,9 +217,15 @@ class Recent:
         latest = nlargest(REPORTED_GROUPS, late.items(), key=lambda it: it[1].hosts[0].late_s)
         steps = nlargest(REPORTED_STEPS, self._slowest.values(), key=lambda step: step.took_s)
         steps.sort(key=lambda step: step.committed_s)
-        self._slowest = {}
-        usage = self.meter.take(now)
-        return replace(self.counters, late=dict(latest), slow_steps=steps, usage=usage)
+        usage, loads = self.meter.take(now), dict[str, float]()
+        for roster, count, total_bytes in self._loads.values():
+            launch = launch_name(roster.membership.group)
+            loads[launch] = max(loads.get(launch, 0.0), LEAST_LOAD_BYTES + total_bytes / count)
+        counters = replace(self.counters, late=dict(latest), slow_steps=steps, usage=usage)
+        longest = nlargest(REPORTED_STEPS, self._delays.values(), key=lambda it: it.span_s)
+        counters.delays, counters.vitals = [it.report() for it in longest], Vitals(load_bytes=loads)
+        self._slowest, self._delays, self._loads = {}, {}, {}
+        return counters
 
     def traces(self, job: str, now: float) -> list[HostTrace]:
         return [

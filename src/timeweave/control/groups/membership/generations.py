@@ -40,7 +40,14 @@ import msgspec
 from timeweave.control.groups.membership.blame import Blame
 from timeweave.control.groups.membership.quorums import Quorum
 from timeweave.control.groups.membership.reachability import Contacts
-from timeweave.control.groups.membership.spares import Place, Spares, in_last_places, places_of
+from timeweave.control.groups.membership.spares import (
+    ANY_HOST,
+    Place,
+    Seating,
+    Spares,
+    in_last_places,
+    places_of,
+)
 from timeweave.control.groups.membership.state_holders import Custodian, Stray, fits, newest
 from timeweave.control.groups.membership.verdicts import Owed, settle_messages
 from timeweave.model.cause import Cause
@@ -120,12 +127,12 @@ class Record(msgspec.Struct, frozen=True):
     def origin_of(self, rank: int) -> int:
         return self.origins.get(rank, rank)
 
-    def spares(self, joins: Iterable[Join], drained: Collection[str]) -> Spares:
+    def spares(self, joins: Iterable[Join], seating: Seating) -> Spares:
         """Those of these that wait for any place."""
         latest = {(join.host, join.origins): join for join in joins if join.spares}
         idle = list(filter(self.may_admit, latest.values()))
         places = places_of(self.membership.members, self.vacant, self.launch_size) if idle else ()
-        return Spares(places, idle, drained)
+        return Spares(places, idle, seating, self.membership.members)
 
     def restarted(self, joins: Iterable[Join]) -> list[Join]:
         """Those of these that could go on with no member, if some hold what their hosts held."""
@@ -207,7 +214,7 @@ def decide(
     gave_up: Collection[int] = (),
     contacts: Contacts | None = _UNTESTED,
     known: Absent = Absent.UNEXPLAINED,
-    drained: Collection[str] = (),
+    seating: Seating = ANY_HOST,
     away: Sequence[Stray] = (),
 ) -> Record | Wait:
     """The next generation, or what it still waits for.
@@ -256,7 +263,7 @@ def decide(
         return _mixed_protocols(members) or _resume(record, members)
     members = [join for join in members if not join.resuming]
     fit = (join for join in outsiders if join.protocol == members[0].protocol and members[0].admit)
-    spares = record.spares(fit, drained)
+    spares = record.spares(fit, seating)
     outsiders = _admissible(record, members, [join for join in outsiders if not join.spares])
     return _mixed_protocols(members) or _reform(
         record, members, outsiders, alive, quiet_s, waited_s, contacts, known, spares, away

@@ -84,6 +84,7 @@ class Meeting:
     is_running: bool = False  # some of its members are known to be alive
     is_deserted: bool = False  # none is, and most are known to have left
     has_stepped: bool = False  # in this generation, so its strays hold nothing that it needs
+    replaces_sick: bool = True  # as its first rank says
     deciding: asyncio.Lock = field(default_factory=asyncio.Lock)
     changed: Signal = field(default_factory=Signal)
     stirred: Signal = field(default_factory=Signal)

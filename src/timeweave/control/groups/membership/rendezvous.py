@@ -20,6 +20,7 @@ from collections.abc import (
     Mapping,
     Sequence,
 )
+from functools import partial
 from itertools import chain
 from math import inf
 from typing import cast
@@ -49,6 +50,8 @@ from timeweave.control.groups.membership.resumption_watch import Vigil, merged
 from timeweave.control.groups.membership.state_holders import Stray
 from timeweave.control.groups.membership.subgroup_steps import settle_subgroups
 from timeweave.control.groups.membership.verdicts import with_routes_settled
+from timeweave.control.groups.metrics.standstills import Standstills
+from timeweave.control.health.health import Health
 from timeweave.control.storage.store import ABSENT, Store
 from timeweave.control.waking import Signal
 from timeweave.errors import InputError, TimeweaveError, Unavailable
@@ -108,6 +111,7 @@ class Rendezvous:
         drained: Callable[[], Collection[str]] = tuple,
         is_submitted: Callable[[str], bool] = lambda job: False,
         are_joined: Callable[[str, str, str], bool] = lambda job, host, other: True,
+        health: Health | None = None,
     ) -> None:
         """`running` names the groups whose records must be kept, however old they are.
 
@@ -115,9 +119,10 @@ class Rendezvous:
         `are_joined` is whether a job's schedule could lead from one host to another.
         """
         self._drained, self._is_submitted = drained, is_submitted
-        self._are_joined = are_joined
+        self._are_joined, self.health = are_joined, health or Health(time.monotonic)
         self._sightings, self.deaths = Sightings(), Deaths()
         self._rings = Rings(time.monotonic)
+        self.standstills = Standstills()
         self._attendance = Attendance(self._sightings, self.deaths, running)
         self._archive = Archive(store, running, fence or {})
         self._listings, self._heard_all_s = history.Listings(), time.monotonic() + HEARING_S
@@ -375,6 +380,7 @@ class Rendezvous:
         elif join.seeks_ring:
             answer = Answer(ring=self._rings.through(join))
         elif join.peeks:
+            self.standstills.note_peek(join, time.monotonic())
             await self._offers.until(lambda: self._replacements(join), hold_s)
             answer = Answer(replacements=self._replacements(join))
         else:
@@ -385,8 +391,13 @@ class Rendezvous:
         meeting = self._meetings.get(member.group)
         if not (meeting and meeting.record and meeting.record.has_member(member)):
             return ()
+        if member.has_stepped and not meeting.has_stepped:
+            self.health.note_step(meeting.record)
         meeting.has_stepped |= member.has_stepped
-        return meeting.replacements.ranks_for(member)
+        meeting.replaces_sick = not member.keeps_sick
+        return meeting.replacements.ranks_for(
+            member, partial(self.health.is_kept_out, meeting.record)
+        )
 
     async def _end(self, join: Join) -> int | None:
         """It may come from an earlier generation, if the others have reformed meanwhile."""
@@ -529,7 +540,11 @@ class Rendezvous:
                 await self._write(group, meeting, with_spares)
                 return
             asking = (each.join for each in others if now < each.last_s + RIVAL_LIFE_S)
-            meeting.replacements.offer(record, asking, now, self._drained())
+            if record.spare_ranks and meeting.has_stepped and not members:
+                spares = partial(meeting.spare_hosts, self._drained())
+                self.health.review(record, spares, meeting.replaces_sick)
+            seating = self.health.seating(record, self._drained())
+            meeting.replacements.offer(record, asking, now, seating)
             if meeting.replacements.offered:
                 self._offers.notify()
         if not joins:
@@ -568,7 +583,8 @@ class Rendezvous:
         meeting.is_running = bool(members or alive) or any(join.running for join in joins)
         meeting.is_deserted = not meeting.is_running and self._attendance.is_deserted(record)
         facts = alive, quiet_s, waited_s, running, set(meeting.gave_up), contacts, absent
-        outcome = decide(record, joins, *facts, drained := self._drained(), away)
+        seating = self.health.seating(record, self._drained())
+        outcome = decide(record, joins, *facts, seating, away)
         is_new = isinstance(outcome, Record) and (
             not record or outcome.membership.launch != record.membership.launch
         )
@@ -581,13 +597,15 @@ class Rendezvous:
             outcome = history.objection(record, whole, joins, self._listings) or outcome
         if isinstance(outcome, Wait):
             meeting.wait(outcome)
+            if record and record.launch_size and reforming:
+                self.standstills.note_reform(record.membership, outcome.reason, waited_s, now)
             if record and outcome.missing:
                 self._keep_vigil(group, meeting.vigil, record, members, now)
             return
         if any(join.questions for join in joins):
             steps = await settle_subgroups(self._archive, joins)
             again = cast(
-                Record, decide(record, with_routes_settled(joins, steps), *facts, drained, away)
+                Record, decide(record, with_routes_settled(joins, steps), *facts, seating, away)
             )
             outcome = msgspec.structs.replace(
                 outcome, subgroup_steps=steps, counted=again.counted, owed=again.owed
@@ -596,8 +614,12 @@ class Rendezvous:
         formed = outcome.membership
         self._attendance.note_forming(group)  # before the write, whose answer may be lost
         if await self._write(group, meeting, outcome):
+            self.standstills.note_formed(group)
             if failed:
-                meeting.replacements.note_reform(outcome, joins, time.monotonic(), drained)
+                if record and record.launch_size and not is_new:
+                    self.health.note_reform(record, outcome, reforming)
+                seating = self.health.seating(outcome, self._drained())
+                meeting.replacements.note_reform(outcome, joins, time.monotonic(), seating)
             details = {"group": formed.group, "generation": formed.generation}
             log.info("group formed", extra=details | {"hosts": len(formed.members)})
 

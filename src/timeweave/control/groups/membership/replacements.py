@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Iterable
 
 from timeweave.control.groups.membership.generations import Record, ranks_of
+from timeweave.control.groups.membership.spares import ANY_HOST, Seating
 from timeweave.remote.rendezvous import Join
 
 # A reform stops the job, so one whose host is still cut off is not offered again at once.
@@ -16,12 +17,13 @@ RELAPSE_S, RELAPSE_GENERATIONS = 240.0, 3
 class Replacements:
     def __init__(self) -> None:
         self.offered: list[Join] = []
+        self._is_whole = False  # so a spare is offered for a move, whose rules are its own
         self._barred: set[int] = set()  # the ranks that rest after a relapse
         self._rests: dict[str, tuple[float, float]] = {}  # by process: its end, and its length
         self._relapses: dict[int, float] = {}  # until when
 
     def offer(
-        self, record: Record, joins: Iterable[Join], now_s: float, drained: Collection[str] = ()
+        self, record: Record, joins: Iterable[Join], now_s: float, seating: Seating = ANY_HOST
     ) -> None:
         """Those of these that ask for places which are free, or can take any that is to move."""
         fit = [
@@ -32,18 +34,26 @@ class Replacements:
         ]
         self._barred = {rank for rank, end_s in self._relapses.items() if now_s < end_s}
         taken = ranks_of(record.membership.members) if fit else set()
+        self._is_whole = len(taken) >= record.launch_size
         self.offered = [join for join in fit if not join.spares and taken.isdisjoint(join.ranks)]
-        self.offered += record.spares(fit, drained).seat(record.membership.members)
+        self.offered += record.spares(fit, seating).seat(record.membership.members)
 
-    def ranks_for(self, member: Join) -> tuple[int, ...]:
+    def ranks_for(
+        self, member: Join, is_resting: Callable[[str], bool] = lambda host: False
+    ) -> tuple[int, ...]:
         """A job that makes no steps has nothing to lose by a relapse."""
-        fit = (j for j in self.offered if not (member.has_stepped and j.ranks[0] in self._barred))
+        fit = self.offered
+        if member.has_stepped:
+            fit = [j for j in fit if j.ranks[0] not in self._barred]
+            fit = [j for j in fit if self._is_whole or not is_resting(j.host)]
         return tuple(sorted(ranks_of(j for j in fit if j.protocol == member.protocol)))
 
     def note_reform(
-        self, formed: Record, joins: Iterable[Join], now_s: float, drained: Collection[str] = ()
+        self, formed: Record, joins: Iterable[Join], now_s: float, seating: Seating = ANY_HOST
     ) -> None:
-        has_room = formed.vacant or any(each.host in drained for each in formed.membership.members)
+        has_room = formed.vacant or any(
+            seating.must_leave(it.host) for it in formed.membership.members
+        )
         slow: set[int] = set()
         for join in joins:
             _, rest_s = self._rests.pop(join.process, (0.0, 0.0))

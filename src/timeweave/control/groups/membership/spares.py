@@ -5,14 +5,16 @@ A *place* is the ranks of one host. It moves to another host only whole, so rank
 1. Any process of the launch that is not a member is *idle*: a spare, or one that was left out.
 2. A place that lacks some ranks is filled by the idle processes of its own host, if they suffice.
 3. Otherwise it moves to a host that has only idle processes, and what is left of it is left out.
-4. While all places are whole, one on a drained host moves likewise, unless it is the only place:
-   some host must stay, to hand the state over. A drained host takes no place.
+4. While all places are whole, one on a host that is drained or leaving moves likewise, unless it is
+   the only place: some host must stay, to hand the state over. A drained host takes no place, and
+   one that is unwell takes none from a host that is only leaving.
 5. A process takes no rank whose state it has found not to fit.
 6. If the state needs it (see `custody`), rules 3 and 4 leave nobody out. Failing that, its idle
    holders take their old places back, or any that are free, even on a drained host. They also
    take any place that nobody else can.
 7. If no member is left, a process that was started again in one's stead may take its ranks.
    No other host then takes the rest of that place.
+8. The spare with the fewest faults comes first, and then one in the rack that the place was in.
 """
 
 from __future__ import annotations
@@ -20,6 +22,7 @@ from __future__ import annotations
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from itertools import chain
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -28,6 +31,29 @@ from timeweave.model.membership import Member
 from timeweave.remote.rendezvous import Join
 
 Place = tuple[int, ...]
+
+
+class Seating(NamedTuple):
+    """What the leader knows of hosts, as it bears on one launch."""
+
+    drained: Collection[str] = ()
+    leaving: Collection[str] = ()  # this launch alone; afterwards each is a spare
+    is_unwell: Callable[[str], bool] = lambda host: False
+    faults: Callable[[str], int] = lambda host: 0
+    racks: Mapping[str, int] = {}
+
+    def must_leave(self, host: str) -> bool:
+        return host in self.drained or host in self.leaving
+
+    def best_first(self, spares: Iterable[str], last_host: str, is_whole: bool) -> list[str]:
+        """Rules 4 and 8."""
+        rack = self.racks.get(last_host, -1)
+        if is_whole and last_host not in self.drained:
+            spares = (host for host in spares if not self.is_unwell(host))
+        return sorted(spares, key=lambda host: (self.faults(host), self.racks.get(host) != rack))
+
+
+ANY_HOST = Seating()
 
 
 def places_of(members: Iterable[Member], vacant: Sequence[Place], size: int) -> list[Place]:
@@ -39,9 +65,14 @@ def places_of(members: Iterable[Member], vacant: Sequence[Place], size: int) -> 
 
 class Spares:
     def __init__(
-        self, places: Sequence[Place], idle: Iterable[Join], drained: Collection[str]
+        self,
+        places: Sequence[Place],
+        idle: Iterable[Join],
+        seating: Seating = ANY_HOST,
+        last: Sequence[Member] = (),
     ) -> None:
-        self._places, self._drained = places, drained
+        """`last` are the present generation's members, whether or not they have come."""
+        self._places, self._seating, self._last = places, seating, last
         self._idle: dict[str, list[Join]] = defaultdict(list)
         for join in sorted(idle, key=lambda join: (join.generation >= 0, join.ranks)):
             self._idle[join.host].append(join)
@@ -53,16 +84,20 @@ class Spares:
         if not self._idle:
             return []
         host_of = {rank: each.host for each in holders for rank in each.ranks}
-        taken = {*host_of.values(), *self._drained}
+        taken = {*host_of.values(), *self._seating.drained}
         due = [place for place in self._places if not host_of.keys() >= set(place)]
         if not due and len(self._places) > 1:
-            due = [place for place in self._places if host_of[place[0]] in self._drained][:1]
+            due = [place for place in self._places if self._seating.must_leave(host_of[place[0]])]
+            del due[1:]
         seated: list[Join] = []
         for place in due:
             own = next((host_of[rank] for rank in place if rank in host_of), "")
             options = [(own, [rank for rank in place if rank not in host_of])]
             if may_oust or not own:
-                options += [(host, list(place)) for host in self._idle if host not in taken]
+                last = own or next((it.host for it in self._last if place[0] in it.ranks), "")
+                free = (host for host in self._idle if host not in taken)
+                hosts = self._seating.best_first(free, last, host_of.keys() >= set(place))
+                options += [(host, list(place)) for host in hosts]
             for host, ranks in options:
                 if host not in unfit and (joins := _fill(ranks, self._idle.get(host, []))):
                     taken.add(host)
@@ -81,7 +116,7 @@ class Spares:
         hosts = [
             h for h, idle in self._idle.items() if h not in unfit and any(map(is_holder, idle))
         ]
-        holders = Spares(self._places, chain(*map(self._idle.__getitem__, hosts)), ())
+        holders = Spares(self._places, chain(*map(self._idle.__getitem__, hosts)))
         are_whole = sum(len(join.ranks) for join in kept) == sum(map(len, self._places))
         seated = self.seat(kept, unfit, may_oust=may_drain or not are_whole)
         if staying := _without(kept, {rank for join in seated for rank in join.ranks}):
@@ -96,9 +131,8 @@ class Spares:
 
     def _topped_up(self, kept: list[Join], unfit: Collection[str]) -> list[Join]:
         tickets = {join.ticket for join in kept}
-        rest = Spares(
-            self._places, (j for j in self.idle if j.ticket not in tickets), self._drained
-        )
+        unseated = (join for join in self.idle if join.ticket not in tickets)
+        rest = Spares(self._places, unseated, self._seating, self._last)
         return kept + rest.seat(kept, unfit, may_oust=False)
 
     def _given_back(

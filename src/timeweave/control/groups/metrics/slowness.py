@@ -68,14 +68,14 @@ class Slowness:
         met = (next((s.slow_links for s in steps if s.slow_links), {}) for steps in lately)
         return {name: left for links in met for name, left in links.items()}
 
-    def why(self, job: str, number: int | None) -> list[Why]:
+    def why(self, job: str, number: int | None, lately_s: float = LATELY_S) -> list[Why]:
         """A job's step of this number, or else the one that lately overran its plan the most.
 
         After it comes the step that held up its last rank, and so on.
         """
         known = self._of_job(job)
         last_s = max(it.committed_s for it in known.values())
-        steps = [it for it in known.values() if it.committed_s > last_s - LATELY_S]
+        steps = [it for it in known.values() if it.committed_s > last_s - lately_s]
         if number is not None and not (steps := [it for it in known.values() if it.step == number]):
             near = sorted({step for _, step in known}, key=lambda other: abs(other - number))[:3]
             raise Refused(
@@ -95,6 +95,10 @@ class Slowness:
             latest = next(it for it in reversed(known.values()) if it.group_id == why.step.group_id)
             why.healed = [name for name in why.step.slow_links if name not in latest.slow_links]
         return whys
+
+    def latest_job(self, job: str) -> str:
+        """This one, or if none is named, the last to step. Raises Refused."""
+        return next(iter(self._of_job(job).values())).job
 
     def _explain(self, step: SlowStep) -> Why:
         why = Why(step, time.monotonic() - step.committed_s, self._stalls_in(step))

@@ -18,6 +18,7 @@ from timeweave.control.state.records import Group
 from timeweave.control.waking import Signal
 from timeweave.remote.admin import LateRank
 from timeweave.remote.connection import Refused
+from timeweave.remote.health import Port
 from timeweave.remote.obstacles import Obstacle
 from timeweave.remote.telemetry import (
     ENDED_S,
@@ -35,6 +36,7 @@ from timeweave.remote.usage import REPEATED_USAGES, Usage
 
 GATHER_S = 8.0  # two heartbeats and an upload
 OVERDUE_S, STALE_S = HEARTBEAT_EVERY_S + 1, 2 * HEARTBEAT_EVERY_S + 1
+LOSSY, FEW_PACKETS = 0.01, 20  # a share of what a port has sent, and what chance may add
 MAX_TRACES = 2
 MAX_UPLOAD_BYTES, MAX_TRACE_BYTES = 16 << 20, 256 << 20
 
@@ -89,6 +91,12 @@ class Telemetry:
         )
         due_s = time.monotonic() - OVERDUE_S
         return find_waits(calls, {host for host, at_s in self._heard_s.items() if at_s < due_s})
+
+    def bad_ports(self) -> list[Port]:
+        """Those that have damaged any frame, or lose more than full queues do. The worst first."""
+        ports = (port for beat, _ in self._current() for port in beat.counters.ports)
+        bad = (it for it in ports if it.damaged or it.lost > LOSSY * it.sent + FEW_PACKETS)
+        return sorted(bad, key=lambda it: (-it.damaged, -it.lost / max(it.sent, 1)))
 
     def late_ranks(self) -> list[LateRank]:
         """Those of running groups first, and the latest first. A rank stands once."""

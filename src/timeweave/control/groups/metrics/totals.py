@@ -34,6 +34,13 @@ class Spans:
         self.total_s += max(ended_s - began_s - joined_s, 0)
         self._spans = sorted([*apart, (began_s, ended_s)])[-REMEMBERED_SPANS:]
 
+    def since(self, since_s: float) -> tuple[float, float]:
+        """The length of what came after this, and when the last of it ended."""
+        later = [
+            (max(began_s, since_s), end_s) for began_s, end_s in self._spans if end_s > since_s
+        ]
+        return sum(end_s - began_s for began_s, end_s in later), later[-1][1] if later else since_s
+
 
 @dataclass
 class JobTotals:

@@ -132,9 +132,15 @@ class Leasing:
         for shape in lease.shapes:
             if (totals := shape.c.totals).steps:
                 recent.count(totals.steps, totals.sent_bytes, totals.resends)
+                if totals.load_bytes:
+                    recent.note_load(self._roster, totals.load_bytes, totals.steps)
                 if root:
                     root.count_leased(shape.labels, totals, shape.c.planned_s)
                 shape.c.totals = library.Totals()
+        if root:
+            history = self._member.history
+            for sample in lease.samples((history and history[-1].committed_s) or 0.0):
+                root.time_leased(sample)
         for step in lease.finished():
             self._member.history.append(step.record)
             recent.keep(self._roster, step.record, step.sent)

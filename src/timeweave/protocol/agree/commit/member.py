@@ -53,6 +53,7 @@ from timeweave.protocol.agree.versions.choice import outgrows, schedules_in
 from timeweave.protocol.calls import HostCall, RankCall, plan_size
 from timeweave.protocol.exchange.compiled import is_alike
 from timeweave.protocol.exchange.direct import origin
+from timeweave.protocol.exchange.duration import heaviest
 from timeweave.protocol.exchange.exchange import Exchange
 from timeweave.protocol.exchange.experts.instalments import AnyStep
 from timeweave.protocol.exchange.step import Repeatable, Step
@@ -482,6 +483,8 @@ class Member:
         head = roster.id, roster.me, self.number, tag_of(call.signature, version), call.balance
         vote = Vote(*head, 0, 0, callers.last_rank, shared, callers.can_reform)
         vote.arrival, vote.size = self.attendance.arrival(), call.size * (call.counts is not None)
+        if not step.brief and call.load_bytes:
+            vote.load = heaviest(step.load)
         vote = self._vote = self._renewed(vote)
         self._uplink.post(vote, self._shortcut.ways(to_all=not vote.can_reform) if shared else ())
         self._await_commit(vote, outgrown)
@@ -559,6 +562,8 @@ class Member:
         record = self.history[-1]
         record.committed_s, record.resends = self._now(), step.resends
         self._context.site.recent.committed(self._roster, record, step)
+        if self._call and (load_bytes := self._call.load_bytes):
+            self._context.site.recent.note_load(self._roster, load_bytes)
         self._shortcut.forget(self.number)
         self.attendance.committed(self.number, record.committed_s)
         for client in self.callers.waiting:

@@ -46,6 +46,7 @@ from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.trouble import SLOW
 from timeweave.protocol.short.lease import Finished
 from timeweave.protocol.short.shapes import Labels
+from timeweave.protocol.telemetry.delays import Sample
 from timeweave.protocol.telemetry.recent import Record
 from timeweave.protocol.telemetry.stopwatch import Stopwatch, Timeline
 from timeweave.remote.messages import GroupOrders, GroupReport, PlanKey
@@ -382,13 +383,16 @@ class Root:
             self._repeat_soon()
         self.roll.note_commit()
         if own_step and len(votes) == len(self._everyone):
-            self._context.run(self._record, step, own_step, self._member.history[-1])
+            history = self._member.history
+            previous_s = history[-2].committed_s if len(history) > 1 else None
+            self._context.run(self._record, step, own_step, history[-1], previous_s)
         if self._retiring:
             self._retire()
 
-    def _record(self, step: Round, own: AnyStep, record: Record) -> None:
+    def _record(self, step: Round, own: AnyStep, record: Record, previous_s: float | None) -> None:
         """For `status` and `why`, after the orders, and after this host's own ranks have heard."""
-        timeline = Timeline(step.votes, step.called_s, step.held_s, step.planning_s, own.planned_s)
+        times_s = step.planning_s, own.planned_s, step.real_planned_s or 0.0, previous_s
+        timeline = Timeline(step.votes, step.called_s, step.held_s, *times_s)
         if self.phase is not ENDED:
             self._stopwatch.committed(record, timeline, own)
 
@@ -442,6 +446,9 @@ class Root:
         busy_s = totals.steps * max(planned_s - self._context.round_trip_s, 0)
         if self.versions.ran(labels.key, busy_s):
             self._follow()
+
+    def time_leased(self, sample: Sample) -> None:
+        self._stopwatch.time(sample)
 
     def sample_leased(self, step: Finished) -> None:
         if len(step.votes) == len(self._everyone):

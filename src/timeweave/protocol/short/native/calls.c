@@ -95,10 +95,12 @@ static bool take_counts(const Host *host, Lease *lease, const Recipe *recipe, co
         if (counts.length != each * (int64_t)sizeof(int64_t)) return false;
         memcpy(lease->counts + rank * each, (void *)(intptr_t)counts.address, (size_t)counts.length);
     }
+    int64_t most[2] = {0}; /* sent and got, for HostCall.load_bytes */
     for (int64_t i = 0; i < 2 * ranks; i++) {
         lengths[i] = called->views[i].length;
-        if (lengths[i] > step->busiest_bytes) step->busiest_bytes = lengths[i];
+        if (lengths[i] > most[i / ranks]) most[i / ranks] = lengths[i];
     }
+    step->load_bytes = most[0] > most[1] && most[0] < (lease->all_ranks - 1) * most[1] ? most[0] : most[1];
     step->size = total_bytes(lease, called, DATA) / ranks;
     return host->check_counts(lease->counts, lengths, ranks, lease->first_rank, lease->all_ranks, recipe->weights,
                               &step->balance) < 0;

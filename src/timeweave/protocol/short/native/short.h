@@ -50,7 +50,7 @@ typedef struct {
     const Row *rows;
     int64_t sends, sent_bytes;
     struct { /* of the steps since Python last counted them */
-        int64_t steps, sent_bytes, resends, buckets[BUCKETS];
+        int64_t steps, sent_bytes, resends, load_bytes, buckets[BUCKETS];
         double took_s;
     } totals;
 } Shape;
@@ -58,7 +58,7 @@ typedef struct {
 typedef struct {
     int64_t number, shape;
     double first_called_s, called_s, held_s, committed_s; /* 0 until then */
-    int64_t last_rank, size, busiest_bytes, sent_bytes, resends, sends;
+    int64_t last_rank, size, load_bytes, sent_bytes, resends, sends;
     uint64_t balance, voters, confirmers; /* the last two have a bit for each host */
     Vote *votes;
     Logged *log;
@@ -91,6 +91,13 @@ typedef struct {
 
 typedef struct Tables Tables;
 
+/* A step that spans a multiple of the host's sample_gap_s, as the root saw it. */
+enum { TIMED_STEPS = 16, MAX_HOSTS = 64 };
+typedef struct {
+    int64_t shape;
+    double previous_s, committed_s, called_s[MAX_HOSTS];
+} Timed;
+
 typedef struct {
     int64_t hosts, witnesses, ranks, first_rank, all_ranks;
     Vote vote; /* the fields that every step shares */
@@ -114,6 +121,8 @@ typedef struct {
     int64_t gone; /* a caller that could not be told; or -1 */
     /* The latest step for each count of trailing zeros, as telemetry/recent.py keeps them. */
     Step steps[KEPT_STEPS];
+    int64_t sample_count; /* since Python last read them */
+    Timed samples[TIMED_STEPS];
 } Lease;
 
 /* All of one agent's leases, and what they need from outside. */
@@ -133,6 +142,7 @@ typedef struct {
     const uint8_t *key;
     const double *buckets_s;
     int64_t key_bytes, bucket_count, sampled_steps;
+    double sample_gap_s;
     Lease **leases;
     int64_t lease_count;
 

@@ -100,24 +100,37 @@ static void confirm(Host *host, Lease *lease, Step *step) {
     post(host, lease->confirmations_to, CONFIRMATION, &step->votes[lease->vote.source]);
 }
 
+static double called_s(const Vote *vote) { return vote->arrived_s - (double)vote->waited_us / 1e6; }
+
 /* For telemetry. As the root times it, a step takes from the last host's call. */
 static void count(const Host *host, const Lease *lease, const Step *step) {
     Shape *shape = lease->shapes[step->shape];
-    double called_s = step->called_s;
+    double last_s = step->called_s;
     for (int64_t i = 0; i < lease->hosts; i++)
-        if (step->voters >> i & 1) called_s = fmax(called_s, step->votes[i].arrived_s - (double)step->votes[i].waited_us / 1e6);
+        if (step->voters >> i & 1) last_s = fmax(last_s, called_s(&step->votes[i]));
     int64_t bucket = 0;
-    while (bucket < host->bucket_count && host->buckets_s[bucket] < step->committed_s - called_s) bucket++;
-    shape->totals.steps++, shape->totals.buckets[bucket]++, shape->totals.took_s += step->committed_s - called_s;
+    while (bucket < host->bucket_count && host->buckets_s[bucket] < step->committed_s - last_s) bucket++;
+    shape->totals.steps++, shape->totals.buckets[bucket]++, shape->totals.took_s += step->committed_s - last_s;
     shape->totals.sent_bytes += step->sent_bytes, shape->totals.resends += step->resends;
+    shape->totals.load_bytes += step->load_bytes;
+}
+
+/* For the search for sick hosts, which must see each kind of step in proportion to its time. */
+static void sample(const Host *host, Lease *lease, const Step *step) {
+    if (lease->vote.source || step->voters != first_hosts(lease->hosts) || lease->sample_count == TIMED_STEPS) return;
+    if ((int64_t)(lease->returned_s / host->sample_gap_s) == (int64_t)(step->committed_s / host->sample_gap_s)) return;
+    Timed *kept = &lease->samples[lease->sample_count++];
+    kept->shape = step->shape, kept->previous_s = lease->returned_s, kept->committed_s = step->committed_s;
+    for (int64_t i = 0; i < lease->hosts; i++) kept->called_s[i] = called_s(&step->votes[i]);
 }
 
 static void finish(Host *host, Lease *lease, Step *step) {
     step->resends = host->stop(host->pump, lease->run, step->log, true);
     tell_clients(host, lease, &lease->committed);
     short_free(host, lease->tables);
-    host->active_s = lease->returned_s = step->committed_s = host->now(), host->open_steps--;
-    count(host, lease, step);
+    host->active_s = step->committed_s = host->now(), host->open_steps--;
+    count(host, lease, step), sample(host, lease, step);
+    lease->returned_s = step->committed_s;
     for (Caller *caller = lease->callers; caller < lease->callers + lease->caller_count; caller++) {
         int64_t bytes = (int64_t)sizeof(Queued) + first_queued(caller).bytes;
         memmove(caller->queue, caller->queue + bytes, (size_t)(caller->queued_bytes -= bytes));

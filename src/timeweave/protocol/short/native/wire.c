@@ -4,7 +4,8 @@
 #include "short.h"
 
 enum { ARRAY = 0x90, NIL = 0xc0, NO = 0xc2, YES = 0xc3, NUMBER_1 = 0xcc, NUMBER_8 = 0xcf, LONG_ARRAY = 0xdc };
-enum { VOTE_FIELDS = 14, CONFIRMATION_FIELDS = 4, ARRIVAL_FIELDS = 5 };
+enum { VOTE_FIELDS = 15, CONFIRMATION_FIELDS = 4, ARRIVAL_FIELDS = 5 };
+enum { NO_BYTES = 0xc400 }; /* the load in a short step's vote */
 enum { BODY_AT = MAC_BYTES + 2, BLOCK_BYTES = 128 }; /* the 2 count the lanes that it has yet to take */
 
 static uint64_t read_bytes(Reader *reader, int count) {
@@ -113,6 +114,7 @@ int write_datagram(const Host *host, int kind, const Vote *vote, uint8_t *datagr
         *at++ = ARRAY + ARRIVAL_FIELDS;
         for (int i = 0; i < ARRIVAL_FIELDS; i++) at = write_number(at, vote->arrival[i]);
         at = write_number(at, vote->size);
+        *at++ = NO_BYTES >> 8, *at++ = 0;
     }
     seal(host, datagram, (int)(at - datagram), datagram);
     return (int)(at - datagram);
@@ -132,6 +134,7 @@ int read_datagram(const uint8_t *datagram, int length, Vote *vote) {
         read_array(&in, ARRIVAL_FIELDS);
         for (int i = 0; i < ARRIVAL_FIELDS; i++) vote->arrival[i] = read_number(&in);
         vote->size = read_number(&in);
+        if (read_bytes(&in, 2) != NO_BYTES) return NEITHER;
     }
     return in.failed || in.at != in.end ? NEITHER : kind;
 }

@@ -1,0 +1,197 @@
+"""Rules 1 and 2: an account of the seconds that each host has cost each launch."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from math import inf
+from typing import NamedTuple
+
+import numpy as np
+
+from timeweave.control.health import tuning
+from timeweave.protocol.telemetry.delays import usual
+from timeweave.remote.health import GroupDelays, Lost, Symptom, Vitals
+
+# A host that stands still also calls late and seems to have dead ports, so these are in order.
+CAUSES_FIRST: tuple[Symptom, ...] = ("stalls", "packets", "ports", "late")
+
+
+@dataclass
+class Account:
+    """Since the host last owed nothing."""
+
+    host: str
+    symptom: Symptom
+    since_s: float
+    owed_s: float = 0.0  # what it has cost, less the tolerance
+    longest_s: float = 0.0
+    share: float = 0.0  # of the time, lately
+    costly_s: float = -inf  # when it last cost more than the tolerance
+    heard_s: float = 0.0
+    span_s: float = 0.0  # of the last report
+
+    def charge(self, lost_s: float, longest_s: float, span_s: float, now_s: float) -> None:
+        self.owed_s += lost_s - tuning.TOLERANCE * span_s
+        self.longest_s = max(self.longest_s, min(longest_s, lost_s))
+        weight = span_s / max(min(now_s - self.since_s, tuning.LASTED_S), span_s)
+        self.share += weight * (min(lost_s / span_s, 1) - self.share)
+        self.heard_s, self.span_s = now_s, span_s
+        if lost_s > tuning.TOLERANCE * span_s:
+            self.costly_s = now_s
+
+    def pays_for(self, move_s: float) -> bool:
+        has_lasted = self.costly_s >= self.since_s + tuning.LASTED_S
+        return has_lasted and self.owed_s - self.longest_s >= move_s
+
+
+class Reading(NamedTuple):
+    """One host's last heartbeat. The first three are shares."""
+
+    stalled: float
+    working: float
+    lost_packets: float
+    load_bytes: float
+
+
+class Diagnosis:
+    """One launch's."""
+
+    def __init__(self, job: str) -> None:
+        self.job, self.move_s = job, tuning.MOVE_S
+        self.heard_s = self.span_s = 0.0
+        self._accounts: dict[tuple[int, str, Symptom], Account] = {}  # by group; 0 for the host's
+        self._overruns: dict[int, tuple[float, float]] = {}  # by group: a share, and until when
+        self._readings: dict[str, Reading] = {}
+        self._loads: dict[str, float] = {}  # the greater of each host's last two
+        self._peers, self._peers_s = Reading(0, 0, 0, 0), -inf
+
+    def hear_group(self, delays: GroupDelays, now_s: float) -> list[Lost]:
+        """Returns the seconds that it has lost, each put down to one cause."""
+        self.heard_s, self.span_s = now_s, delays.span_s
+        latest_s = max((it.lost_s for it in delays.hosts if it.symptom == "late"), default=0)
+        share = (delays.overrun_s + latest_s) / delays.span_s
+        self._overruns[delays.group_id] = share, now_s + max(2 * delays.span_s, tuning.CURRENT_S)
+        costs, charges, ailing = [], {}, self._ailing(now_s)
+        for it in delays.hosts:
+            key, lost_s = (delays.group_id, it.host, it.symptom), it.lost_s
+            if it.symptom == "late":
+                work = self._load_ratio(it.host, now_s)
+                extra_s = tuning.WORK_PER_BYTE * max(work - 1, 0) * delays.computing_s
+                if work >= tuning.HEAVY:
+                    self._accounts.pop(key, None)
+                lost_s = 0.0 if work >= tuning.HEAVY else max(lost_s - extra_s, 0)
+                costs.append(Lost("load", it.lost_s - lost_s, it.host, it.rank))
+            costs.append(Lost(ailing.get(it.host, it.symptom), lost_s, it.host, it.rank))
+            charges[key] = lost_s, it.longest_s
+        idle = (key for key in self._accounts if key[0] == delays.group_id)
+        for key, charge in (dict.fromkeys(idle, (0.0, 0.0)) | charges).items():
+            self._charge(key, *charge, delays.span_s, now_s)
+        return costs + _other_costs(delays, ailing)
+
+    def hear_host(
+        self, host: str, vitals: Vitals, lost_packets: float, load_bytes: float, now_s: float
+    ) -> None:
+        """A `load_bytes` of 0 is of a time with no call that has counts."""
+        span_s, before = vitals.span_s, self._readings.get(host, Reading(0, 0, 0, 0))
+        shares = vitals.stalled_s / span_s, vitals.working_s / span_s, lost_packets
+        own = self._readings[host] = Reading(*shares, load_bytes or before.load_bytes)
+        self._loads[host] = max(own.load_bytes, before.load_bytes)
+        peers, overrun = self._usual(now_s), self.overrun(now_s)
+        work = max(own.working / peers.working, 1) if peers.working else 1
+        stalled_s = max(own.stalled - work * peers.stalled, 0) * span_s
+        crowding = min(max(self._load_ratio(host, now_s), 1), tuning.MOST_CROWDING)
+        is_lossy = lost_packets > crowding * tuning.LOSSY + tuning.LOSSY_RATIO * peers.lost_packets
+        lossy_s = is_lossy * overrun * span_s
+        self._charge((0, host, "stalls"), stalled_s, vitals.longest_stall_s, span_s, now_s)
+        self._charge((0, host, "packets"), lossy_s, 0.0, span_s, now_s)
+
+    def forget(self, host: str) -> None:
+        """It has left the launch."""
+        self._readings.pop(host, None)
+        self._loads.pop(host, None)
+        self._accounts = {key: it for key, it in self._accounts.items() if it.host != host}
+
+    def overrun(self, now_s: float) -> float:
+        """The share of its time that the launch now loses to all hosts and links together."""
+        return min(
+            max((it for it, end_s in self._overruns.values() if now_s < end_s), default=0), 1
+        )
+
+    def shares(self, now_s: float) -> dict[str, float]:
+        """Of the launch's time, by each host that costs it more than the tolerance, sick or not."""
+        found: dict[str, float] = {}
+        for it in self._accounts.values():
+            found[it.host] = max(found.get(it.host, 0.0), self.share_of(it, now_s))
+        return found
+
+    def share_of(self, account: Account, now_s: float) -> float:
+        """An agent's stalls cost nothing while the ranks compute."""
+        return min(account.share, self.overrun(now_s) if account.symptom == "stalls" else 1)
+
+    def sick(self, now_s: float) -> list[Account]:
+        """One account for each host, the costliest first."""
+        found: dict[str, Account] = {}
+        due = (it for it in self._accounts.values() if it.pays_for(self.move_s))
+        for it in sorted(due, key=lambda it: CAUSES_FIRST.index(it.symptom)):
+            if it.symptom != "stalls" or self.overrun(now_s) > tuning.TOLERANCE:
+                found.setdefault(it.host, it)
+        return sorted(found.values(), key=lambda it: -self.share_of(it, now_s))
+
+    def tidy(self, now_s: float) -> None:
+        self._overruns = {group: it for group, it in self._overruns.items() if now_s < it[1]}
+        self._accounts = {key: it for key, it in self._accounts.items() if is_fresh(it, now_s)}
+
+    def _ailing(self, now_s: float) -> dict[str, Symptom]:
+        """The hosts that have lately stood still or lost packets, the worst last."""
+        own = (it for key, it in self._accounts.items() if not key[0])
+        lately = (it for it in own if now_s < it.costly_s + tuning.CURRENT_S)
+        marked = (it for it in lately if it.share > 2 * tuning.TOLERANCE)
+        return {it.host: it.symptom for it in sorted(marked, key=lambda it: it.share)}
+
+    def _charge(
+        self,
+        key: tuple[int, str, Symptom],
+        lost_s: float,
+        longest_s: float,
+        span_s: float,
+        now_s: float,
+    ) -> None:
+        if not (lost_s or key in self._accounts):
+            return
+        account = self._accounts.setdefault(key, Account(*key[1:], since_s=now_s - span_s))
+        account.charge(lost_s, longest_s, span_s, now_s)
+        account.owed_s = min(account.owed_s, account.longest_s + self.move_s + tuning.RESERVE_S)
+        if account.owed_s <= 0:
+            del self._accounts[key]
+
+    def _load_ratio(self, host: str, now_s: float) -> float:
+        own, median = self._loads.get(host, 0.0), self._usual(now_s).load_bytes
+        return own / median if median else tuning.HEAVY * bool(own)
+
+    def _usual(self, now_s: float) -> Reading:
+        if self._readings and now_s > self._peers_s + tuning.PEERS_S:
+            stalled, working, lost, loads = np.array(list(self._readings.values())).T
+            medians = (np.sort(it)[(len(it) - 1) // 2].item() for it in (working, loads))
+            self._peers = Reading(usual(stalled), next(medians), usual(lost), next(medians))
+            self._peers_s = now_s
+        return self._peers
+
+
+def _other_costs(delays: GroupDelays, ailing: dict[str, Symptom]) -> list[Lost]:
+    """Steps overrun their plans on slow links too, until those are planned for."""
+    ports_s = max((it.lost_s for it in delays.hosts if it.symptom == "ports"), default=0.0)
+    rest_s = max(delays.overrun_s - ports_s - delays.links_s, 0.0)
+    rest = Lost("links" if delays.slowest_link else "other", rest_s, delays.slowest_link)
+    if ailing:
+        host = next(reversed(ailing))
+        rest = Lost(ailing[host], rest_s, host)
+    return [
+        Lost("uneven", delays.uneven_s, delays.busiest_host),
+        Lost("planning", delays.planning_s),
+        Lost("links", delays.links_s, delays.slowest_link),
+        rest,
+    ]
+
+
+def is_fresh(reported: Account | Diagnosis, now_s: float) -> bool:
+    return now_s < reported.heard_s + max(tuning.STALE_S, 3 * reported.span_s)

@@ -1,0 +1,106 @@
+"""Rules 3 and 4: one launch's orders to move ranks to spares, and their limits."""
+
+from __future__ import annotations
+
+import logging
+from collections.abc import MutableMapping
+
+from msgspec.structs import replace
+
+from timeweave.control.groups.membership.generations import Record
+from timeweave.control.health import tuning
+from timeweave.control.state.records import LaunchMoves
+from timeweave.remote.health import Move, SickHost
+
+log = logging.getLogger(__name__)
+
+FUTILE = "its ranks lost as much on their last host, so the cause is in their work"
+
+
+class Moves:
+    """A view of the stored ones. A later launch under the same name has none."""
+
+    def __init__(self, table: MutableMapping[str, LaunchMoves], record: Record) -> None:
+        self._table, self._record, its = table, record, record.membership
+        known = table.get(its.group)
+        self.all = list(known.moves) if known and known.launch == its.launch else []
+
+    def leaving(self, now_s: float) -> set[str]:
+        """The hosts whose orders stand: their processes have held those ranks ever since."""
+        entered = self._record.entered
+        return {
+            it.host
+            for it in self.all
+            if not it.to and abs(now_s - it.at_s) < tuning.ORDER_S
+            if entered.get(it.ranks[0], 0) <= it.generation
+        }
+
+    def order(self, host: str, reason: str, now_s: float, sick: SickHost | None = None) -> Move:
+        """The ranks move after the present step, if a spare can take them."""
+        its = self._record.membership
+        move = Move(its.job, host, self.ranks_of(host), its.generation, now_s, reason)
+        self.all.append(replace(move, symptom=sick.symptom, share=sick.share) if sick else move)
+        self._save()
+        details = {"job": its.job, "host": host, "ranks": move.ranks, "reason": reason}
+        log.info("moving ranks to a spare", extra=details)
+        return move
+
+    def note_reform(self, formed: Record, now_s: float) -> list[Move]:
+        """Returns the moves that this generation has made."""
+        host_of = {member.ranks[0]: member.host for member in formed.membership.members}
+        leaving, made = self.leaving(now_s), []
+        for it in [it for it in self.all if it.host in leaving and not it.to]:
+            if (to := host_of.get(it.ranks[0], it.host)) != it.host:
+                made.append(self.amend(it, to=to, at_s=now_s))
+                log.info("ranks moved", extra={"job": it.job, "host": it.host, "to": to})
+        return made
+
+    @property
+    def cost_s(self) -> float:
+        return max([tuning.MOVE_S, *[it.cost_s for it in self.all if it.cost_s][-1:]])
+
+    def ranks_of(self, host: str) -> tuple[int, ...]:
+        return next((it.ranks for it in self._record.membership.members if it.host == host), ())
+
+    def followed_by(self, sick: SickHost, since_s: float) -> Move | None:
+        """The move with which this symptom came to its host, if it may have begun at `since_s`."""
+        for it in reversed(self.all):
+            if (it.to, it.symptom) == (sick.host, sick.symptom) and not it.was_futile:
+                is_alike = sick.share < it.share + tuning.WORSE
+                return it if is_alike and since_s < it.at_s + it.cost_s + tuning.FUTILE_S else None
+        return None
+
+    def is_futile(self, sick: SickHost) -> bool:
+        same = self.like(sick)
+        return any(it.was_futile and sick.share < it.share + tuning.WORSE for it in same)
+
+    def objection(self, sick: SickHost, now_s: float) -> str:
+        """To moving this host's ranks now."""
+        since_s = now_s - tuning.MOVES_PER_S
+        lately = [it for it in self.all if it.symptom and it.at_s > since_s]
+        if self.is_futile(sick):
+            return FUTILE
+        if sum(it.at_s > since_s for it in self.like(sick)) >= tuning.SAME_RANKS_MOVES:
+            return "its ranks have been moved for that twice within an hour"
+        if len(lately) >= tuning.MOVES:
+            return f"the job has made {tuning.MOVES} moves within an hour"
+        if self.leaving(now_s) or any(abs(now_s - it.at_s) < tuning.MOVE_GAP_S for it in lately):
+            return "another host is being replaced"
+        return ""
+
+    def amend(self, move: Move, **fields: object) -> Move:
+        changed = self.all[self.all.index(move)] = replace(move, **fields)
+        self._save()
+        return changed
+
+    def like(self, sick: SickHost) -> list[Move]:
+        """The moves of this host's ranks for the same symptom."""
+        ranks = self.ranks_of(sick.host)
+        return [it for it in self.all if (it.ranks, it.symptom) == (ranks, sick.symptom)]
+
+    def _save(self) -> None:
+        """The lessons of futile moves are the last to be forgotten."""
+        its = self._record.membership
+        if len(self.all) > tuning.KEPT_MOVES:
+            self.all.remove(min(self.all[: -tuning.MOVES], key=lambda it: it.was_futile))
+        self._table[its.group] = LaunchMoves(its.launch, tuple(self.all))

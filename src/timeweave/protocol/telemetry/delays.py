@@ -1,0 +1,135 @@
+"""A root's sums of what each host has cost its group, from one heartbeat to the next."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from timeweave.model.topology import Topology
+from timeweave.protocol.calls import Roster
+from timeweave.protocol.slices import LINK, Summary
+from timeweave.remote.health import GroupDelays, HostDelay, Symptom
+from timeweave.remote.rendezvous import launch_name
+
+# The steps that span a multiple of this are samples, so short ones pay next to nothing for them.
+SAMPLE_GAP_S = 0.197  # no round number, with which a program's rhythm might keep time
+LISTED_HOSTS = 32  # for each symptom: a rack or two
+LISTED_SHARE = 0.02  # of the time, at least
+MOST = 0.75  # of the hosts. What so many lose is the job's nature, and no sickness
+
+
+def usual(values: np.ndarray) -> float:
+    """What most hosts do not exceed."""
+    place = int(MOST * (len(values) - 1))
+    return float(np.partition(values, place)[place])
+
+
+def is_sample(previous_s: float, committed_s: float) -> bool:
+    return previous_s // SAMPLE_GAP_S < committed_s // SAMPLE_GAP_S
+
+
+@dataclass
+class Sample:
+    """A step, on the root's clock."""
+
+    summary: Summary
+    called_s: np.ndarray  # by position, less what other groups are to blame for
+    previous_s: float  # when the step before it committed
+    committed_s: float
+    planned_s: float
+    last_s: float = float("-inf")  # the last call, if other groups made it later
+    away_s: float = 0.0  # the median host's, in other groups
+    planning_s: float = 0.0
+    uneven_s: float = 0.0
+
+
+class Delays:
+    def __init__(self, roster: Roster) -> None:
+        self._roster = roster
+        self.span_s = self.computing_s = self.overrun_s = self.uneven_s = self.planning_s = 0.0
+        self.links_s, self.slowest_link, self.busiest_host = 0.0, "", ""
+        self.late_ranks: dict[int, int] = {}  # by position
+        self._lost_s: dict[Symptom, np.ndarray] = {}  # the sums, and the most in one sample
+
+    def add(
+        self, step: Sample, since_s: float, topology: Topology, slow: Mapping[int, float]
+    ) -> None:
+        """It stands for the time since the last sample, and a short one for the steps like it."""
+        length_s, called_s = step.committed_s - step.previous_s, step.called_s
+        weight = max(SAMPLE_GAP_S / length_s, 1.0)
+        median_s = float(np.sort(called_s)[(len(called_s) - 1) // 2])
+        began_s = max(step.last_s, float(called_s.max())) + step.planning_s
+        moving_s = min(step.committed_s - began_s, length_s)
+        over_s = max(moving_s - float(step.planned_s), 0.0)
+        self.span_s += step.committed_s - since_s
+        self.computing_s += weight * max(median_s - step.previous_s - step.away_s, 0.0)
+        self.planning_s += weight * min(step.planning_s, length_s)
+        self.uneven_s += weight * min(step.uneven_s, over_s)
+        self.overrun_s += weight * max(over_s - step.uneven_s, 0.0)
+        self._charge("late", weight * (called_s - median_s).clip(0, length_s))
+        if slow:
+            self.slowest_link = topology.link_name(min(slow, key=slow.__getitem__))
+        if found := repairs(step.summary, topology, slow):
+            scaled_s = float(found.needed_s * step.planned_s / (step.summary.finish_s or 1))
+            held_s = weight * max(min(moving_s, scaled_s), 0.0)
+            self._charge("ports", held_s * found.by_host)
+            self.links_s += held_s * float(found.in_all - found.by_host.max())
+
+    def _charge(self, symptom: Symptom, lost_s: np.ndarray) -> None:
+        """By position."""
+        sums = self._lost_s.setdefault(symptom, np.zeros((2, len(lost_s))))
+        sums[0] += lost_s
+        np.maximum(sums[1], lost_s, out=sums[1])
+
+    def report(self) -> GroupDelays:
+        hosts, roster = [], self._roster
+        for symptom, (lost_s, longest_s) in self._lost_s.items():
+            lost_s = lost_s - max(usual(lost_s), 0)
+            for i in np.argsort(-lost_s)[:LISTED_HOSTS].tolist():
+                if lost_s[i] > LISTED_SHARE * self.span_s:
+                    times_s, rank = (float(lost_s[i]), float(longest_s[i])), self.late_ranks.get(i)
+                    rank = roster.membership.members[i].ranks[0] if rank is None else rank
+                    hosts.append(HostDelay(roster.hosts[i], symptom, *times_s, rank))
+        group = roster.membership.job, launch_name(roster.membership.group), roster.id
+        sums_s = self.span_s, self.computing_s, self.overrun_s, self.uneven_s, self.planning_s
+        return GroupDelays(
+            *group, *sums_s, self.busiest_host, self.links_s, self.slowest_link, hosts
+        )
+
+
+class Repairs(NamedTuple):
+    """What whole links would save of a schedule's time."""
+
+    needed_s: float  # as the links are
+    by_host: np.ndarray  # by position: the share that its own ports would
+    in_all: float
+
+
+def repairs(summary: Summary, topology: Topology, slow: Mapping[int, float]) -> Repairs | None:
+    """None if they would save nothing. Frames can move among a node's links, so those are one."""
+    if not slow or summary.wiring != topology.wiring:
+        return None
+    planned, rate = np.frombuffer(summary.links, LINK), topology.rate.astype(float)
+    rate[list(slow)] *= list(slow.values())
+    sizes = np.bincount(planned["link"], planned["bytes"], len(rate))
+    ends, hosts = np.array([topology.tail, topology.head]), len(topology.hosts)
+    # A host's ports, or a switch's links to other switches.
+    counted = (ends < hosts) | (ends.min(axis=0) >= hosts)
+
+    def busy_s(rates: np.ndarray) -> np.ndarray:
+        """By node. One with no way left is in no step that commits, so that estimate is wrong."""
+        size, width = (
+            np.array([np.bincount(ends[i], it * counted[i], len(topology.names)) for i in (0, 1)])
+            for it in (sizes, rates)
+        )
+        return np.divide(size, width, out=np.zeros_like(size), where=width > 0).max(axis=0)
+
+    now_s, whole_s = busy_s(rate), busy_s(topology.rate).max()
+    if (needed_s := float(now_s.max())) <= whole_s:
+        return None
+    own_s = now_s[[topology.index[host] for host in summary.hosts]]
+    floor_s = now_s[hosts:].max(initial=whole_s)
+    return Repairs(needed_s, (own_s - floor_s).clip(0) / needed_s, float(1 - whole_s / needed_s))
