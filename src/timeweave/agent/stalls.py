@@ -5,39 +5,54 @@ from __future__ import annotations
 import asyncio
 import random
 import time
+from pathlib import Path
 
 from timeweave.protocol.site import Site
 from timeweave.remote.health import Vitals
 from timeweave.remote.telemetry import Stall
 
+SCHEDULER = Path("/proc/thread-self/schedstat")
 NAPS_S = 0.1, 0.3  # at random between these, so that no rhythm of pauses escapes them
-LATE_S = 0.02  # a busy scheduler wakes a sleeper sooner
+SHORT_NAP_S = 0.015  # after each: in so little time, other work cannot hide a pause
+LATE_S = 0.02
 LISTED_S, MAX_LISTED = 0.125, 4  # the stalls that `why` is told of one by one
 
 
+def _scheduled_s() -> tuple[float, float]:
+    """For how long this thread has run, and has waited for a processor."""
+    try:
+        ran_ns, waited_ns, _ = SCHEDULER.read_bytes().split()
+    except (OSError, ValueError):
+        return time.thread_time(), 0.0
+    return int(ran_ns) / 1e9, int(waited_ns) / 1e9
+
+
 class Stalls:
-    """A nap that ends late is a sample: it stands for the whole nap."""
+    """A nap is a sample. All of it counts if it ends late for no reason in the scheduler."""
 
     def __init__(self) -> None:
-        self._stalled_s = self._longest_s = 0.0
-        self._taken_s, self._worked_s = time.monotonic(), time.process_time()
+        self._paused_s = self._longest_s = 0.0
+        self._taken_s = time.monotonic(), *_scheduled_s()
 
     async def watch(self, site: Site) -> None:
         counters, now = site.recent.counters, site.world.now
         while True:
-            nap_s, worked_s = random.uniform(*NAPS_S), time.thread_time()
-            due_s = now() + nap_s
-            await asyncio.sleep(nap_s)
-            if (late_s := now() - due_s) > LISTED_S:
-                counters.stalls = [*counters.stalls[1 - MAX_LISTED :], Stall(now(), late_s)]
-            # The loop's own long callbacks also make it late, and they would follow it anywhere.
-            if late_s - (time.thread_time() - worked_s) > LATE_S:
-                self._stalled_s += nap_s + late_s
-                self._longest_s = max(self._longest_s, nap_s + late_s)
+            began_s, was_paused, after_s = now(), False, sum(_scheduled_s())
+            for nap_s in random.uniform(*NAPS_S), SHORT_NAP_S:
+                due_s, before_s = now() + nap_s, after_s
+                await asyncio.sleep(nap_s)
+                late_s, after_s = now() - due_s, sum(_scheduled_s())
+                if late_s > LISTED_S:
+                    counters.stalls = [*counters.stalls[1 - MAX_LISTED :], Stall(now(), late_s)]
+                if was_paused := late_s - (after_s - before_s) > LATE_S:
+                    break
+            self._paused_s += was_paused * (now() - began_s)
+            self._longest_s = max(self._longest_s, was_paused * (now() - began_s), late_s)
 
     def take(self, vitals: Vitals) -> None:
         """Fill in what has happened since the last call."""
-        now_s, worked_s = time.monotonic(), time.process_time()
-        vitals.span_s, vitals.working_s = now_s - self._taken_s, worked_s - self._worked_s
-        vitals.stalled_s, vitals.longest_stall_s = self._stalled_s, self._longest_s
-        self._taken_s, self._worked_s, self._stalled_s, self._longest_s = now_s, worked_s, 0.0, 0.0
+        before_s, self._taken_s = self._taken_s, (time.monotonic(), *_scheduled_s())
+        spans_s = (now_s - then_s for now_s, then_s in zip(self._taken_s, before_s, strict=True))
+        vitals.span_s, vitals.working_s, vitals.queued_s = spans_s
+        vitals.paused_s, vitals.longest_stall_s = self._paused_s, self._longest_s
+        self._paused_s = self._longest_s = 0.0

@@ -42,9 +42,10 @@ class Vitals(msgspec.Struct, array_like=True):
     """One host since its last heartbeat."""
 
     span_s: float = 0.0
-    stalled_s: float = 0.0  # for which its agent was due to run, and did not
+    paused_s: float = 0.0  # for which its agent was stopped, throttled or swapped out
     longest_stall_s: float = 0.0
-    working_s: float = 0.0  # its agent's processor time
+    working_s: float = 0.0  # its agent's loop had a processor
+    queued_s: float = 0.0  # and waited for one
     # By launch: what its busiest rank sent or got in a mean call with counts or tokens.
     load_bytes: dict[str, float] = {}
 
@@ -85,7 +86,8 @@ class Move(msgspec.Struct, frozen=True):
     share: float = 0.0
     to: str = ""  # once it has been made
     cost_s: float = 0.0  # for which the job then stood still, if that is known
-    was_futile: bool = False  # the ranks lost as much on their new host
+    was_futile: bool = False  # the job at once lost as much to another host
+    came_along: bool = False  # and that was the ranks' new host
 
 
 class Lost(msgspec.Struct, frozen=True):

@@ -39,7 +39,7 @@ class Job:
         self.hosts = [f"h{number}" for number in range(size + spares)]
         self.size, self.topology, self.random = size, star(self.hosts), np.random.default_rng(seed)
         self.now_s, self.is_busy, self.replaces_sick = 1000.0, busy, replaces_sick
-        self.late_s, self.stalled, self.lossy = (defaultdict(float) for _ in range(3))
+        self.late_s, self.stalled, self.queued, self.lossy = (defaultdict(float) for _ in range(4))
         self.port_left, self.load, self.extra_s = {}, np.ones(size), np.zeros(size)
         self.faults, self.moves, self._tickets = {}, {}, count()
         self._recent = {host: recent.Recent() for host in self.hosts}
@@ -76,7 +76,11 @@ class Job:
         )
         work_s += [self.late_s[it] + (pauses_s or {}).get(it, 0) for it in hosts]
         data_s = DATA_S / min(self.port_left.get(it, 1) for it in hosts)
-        data_s *= 1 + max(self.stalled[it] + 5 * self.lossy[it] for it in hosts) + self.is_busy
+        data_s *= (
+            1
+            + max(self.stalled[it] + self.queued[it] + 5 * self.lossy[it] for it in hosts)
+            + self.is_busy
+        )
         self.now_s += float(work_s.max() + data_s)
         vote = SimpleNamespace(arrival=Arrival(), load=b"")
         votes = {i: SimpleNamespace(**vars(vote), last_rank=i) for i in range(self.size)}
@@ -114,11 +118,13 @@ class Job:
         counters = self._recent[host].report(self.now_s)
         vitals, is_root = counters.vitals, host == self.present[0]
         vitals.span_s, self._beat_s[host] = self.now_s - self._beat_s[host], self.now_s
-        vitals.working_s = vitals.span_s * (0.03 if is_root else 0.01)
-        stalled = self.stalled[host] + self.is_busy * (0.45 if is_root else 0.2)
+        # A coordinator's figures, and a member's, beside two spinning processes on one core.
+        vitals.working_s = vitals.span_s * (0.08 if is_root else 0.03)
+        vitals.queued_s = vitals.working_s * self.is_busy * self.random.uniform(7, 13)
+        vitals.queued_s += vitals.span_s * self.queued[host]
         vitals.longest_stall_s = self._paused_s.pop(host, 0.0)
-        vitals.stalled_s = vitals.span_s * self.random.binomial(15, min(stalled, 1)) / 15
-        vitals.stalled_s += vitals.longest_stall_s
+        vitals.paused_s = vitals.span_s * self.random.binomial(15, self.stalled[host]) / 15
+        vitals.paused_s += vitals.longest_stall_s
         counters.lost_share = self.lossy[host] + max(self.lossy.values()) / self.size
         beat = Heartbeat(Registration(host, 1, "", 1), counters, self.now_s)
         beat.launches = [NAME] * (host in self.present)

@@ -91,16 +91,33 @@ def test_a_move_that_did_not_help_is_remembered(elections):
     job = warm()
     job.extra_s[3] = 0.5  # work that no byte shows
     job.run(60, lambda: job.made)
-    for _ in range(3):
+    for skipped_s in 0, tuning.MOVES_PER_S, tuning.MOVES_PER_S:
+        job.now_s += skipped_s
         if elections:
             job.elect()
         job.run(150)
-        job.now_s += tuning.MOVES_PER_S
     (move,) = job.health.moves(10**6)
     assert move.was_futile and not job.faults and not job.health.sick_hosts()
     job.late_s[move.to] = 5.0  # far beyond the ranks' own work
     job.run(60)
     assert len(job.made) == 2
+
+
+def test_an_agent_that_waits_for_a_processor_is_sick_unless_its_rank_has_more_work():
+    for load, moves in (1, 1), (3, 0):
+        job = warm()
+        job.queued["h5"], job.load[5] = 0.7, load
+        job.run(20)
+        assert len(job.made) == moves
+
+
+def test_a_symptom_that_passes_to_another_host_at_each_move_moves_only_one():
+    job = warm(spares=4)
+    for _ in range(600):
+        job.stalled.clear()
+        job.stalled[min(job.present[1:])] = 0.6  # as a role would
+        job.step()
+    assert job.made == [("h1", "h8")] and "did not help" in job.health.sick_hosts()[0].stays
 
 
 def test_an_order_outlives_its_leader_and_binds_one_launch():

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from dataclasses import dataclass
 from math import inf
+from statistics import median_low
 from typing import NamedTuple
 
 import numpy as np
@@ -45,12 +46,12 @@ class Account:
 
 
 class Reading(NamedTuple):
-    """One host's last heartbeat. The first three are shares."""
+    """One host's last heartbeat."""
 
-    stalled: float
-    working: float
-    lost_packets: float
-    load_bytes: float
+    paused: float = 0.0  # a share of the time
+    contention: float = 0.0  # its agent's wait for a processor, over its time on one
+    lost_packets: float = 0.0  # a share
+    load_bytes: float = 0.0
 
 
 class Diagnosis:
@@ -63,7 +64,7 @@ class Diagnosis:
         self._overruns: dict[int, tuple[float, float]] = {}  # by group: a share, and until when
         self._readings: dict[str, Reading] = {}
         self._loads: dict[str, float] = {}  # the greater of each host's last two
-        self._peers, self._peers_s = Reading(0, 0, 0, 0), -inf
+        self._peers, self._peers_s = Reading(), -inf
 
     def hear_group(self, delays: GroupDelays, now_s: float) -> list[Lost]:
         """Returns the seconds that it has lost, each put down to one cause."""
@@ -92,14 +93,19 @@ class Diagnosis:
         self, host: str, vitals: Vitals, lost_packets: float, load_bytes: float, now_s: float
     ) -> None:
         """A `load_bytes` of 0 is of a time with no call that has counts."""
-        span_s, before = vitals.span_s, self._readings.get(host, Reading(0, 0, 0, 0))
-        shares = vitals.stalled_s / span_s, vitals.working_s / span_s, lost_packets
+        span_s, before = vitals.span_s, self._readings.get(host, Reading())
+        shares = vitals.paused_s / span_s, vitals.queued_s / (vitals.working_s or inf), lost_packets
         own = self._readings[host] = Reading(*shares, load_bytes or before.load_bytes)
         self._loads[host] = max(own.load_bytes, before.load_bytes)
-        peers, overrun = self._usual(now_s), self.overrun(now_s)
-        work = max(own.working / peers.working, 1) if peers.working else 1
-        stalled_s = max(own.stalled - work * peers.stalled, 0) * span_s
-        crowding = min(max(self._load_ratio(host, now_s), 1), tuning.MOST_CROWDING)
+        peers, overrun, work = (
+            self._usual(now_s),
+            self.overrun(now_s),
+            self._load_ratio(host, now_s),
+        )
+        queued_s = vitals.queued_s - tuning.CONTENTION_RATIO * peers.contention * vitals.working_s
+        stalled_s = max(own.paused - peers.paused, 0) * span_s
+        stalled_s += max(queued_s, 0) * (work < tuning.HEAVY)  # or its own rank takes the processor
+        crowding = min(max(work, 1), tuning.MOST_CROWDING)
         is_lossy = lost_packets > crowding * tuning.LOSSY + tuning.LOSSY_RATIO * peers.lost_packets
         lossy_s = is_lossy * overrun * span_s
         self._charge((0, host, "stalls"), stalled_s, vitals.longest_stall_s, span_s, now_s)
@@ -170,9 +176,10 @@ class Diagnosis:
 
     def _usual(self, now_s: float) -> Reading:
         if self._readings and now_s > self._peers_s + tuning.PEERS_S:
-            stalled, working, lost, loads = np.array(list(self._readings.values())).T
-            medians = (np.sort(it)[(len(it) - 1) // 2].item() for it in (working, loads))
-            self._peers = Reading(usual(stalled), next(medians), usual(lost), next(medians))
+            *shares, loads = np.array(list(self._readings.values())).T
+            self._peers = Reading(*map(usual, shares))._replace(
+                load_bytes=median_low(loads.tolist())
+            )
             self._peers_s = now_s
         return self._peers
 

@@ -57,7 +57,7 @@ class Health:
             if name in self._launches:
                 self._launches[name].forget(host)
         self._on_host[host] = names
-        is_stalling = vitals.stalled_s > vitals.span_s / 2
+        is_stalling = vitals.paused_s > vitals.span_s / 2
         (self._stalling.add if is_stalling else self._stalling.discard)(host)
         for name in names if vitals.span_s > 0 else ():
             load_bytes = vitals.load_bytes.get(name, 0.0)
@@ -174,10 +174,11 @@ class Health:
         sick = _verdict(launch, account, now_s)
         # This leader cannot know what happened before its first heartbeats.
         is_old = account.since_s < self._began_s + tuning.CURRENT_S
-        earlier = moves.followed_by(sick, account.since_s - tuning.UNSEEN_S * is_old)
+        earlier = moves.followed_by(sick, account.since_s, tuning.UNSEEN_S * is_old)
         # A spare that has been sick itself is the likelier cause, but only once.
         if earlier and (moves.like(sick)[1:] or not self.faults.was_sick(sick.host)):
-            moves.amend(earlier, was_futile=True, share=max(earlier.share, sick.share))
+            share, came_along = max(earlier.share, sick.share), earlier.to == sick.host
+            moves.amend(earlier, was_futile=True, came_along=came_along, share=share)
             self.faults.pardon(earlier.host)
             details = {"job": sick.job, "host": earlier.host, "to": sick.host}
             log.warning("a move did not help", extra=details | {"evidence": sick.evidence})

@@ -62,24 +62,25 @@ class Moves:
     def ranks_of(self, host: str) -> tuple[int, ...]:
         return next((it.ranks for it in self._record.membership.members if it.host == host), ())
 
-    def followed_by(self, sick: SickHost, since_s: float) -> Move | None:
-        """The move with which this symptom came to its host, if it may have begun at `since_s`."""
+    def followed_by(self, sick: SickHost, since_s: float, unseen_s: float) -> Move | None:
+        """The move with which this symptom came to its host, at `since_s` or `unseen_s` before."""
         for it in reversed(self.all):
-            if (it.to, it.symptom) == (sick.host, sick.symptom) and not it.was_futile:
-                is_alike = sick.share < it.share + tuning.WORSE
-                return it if is_alike and since_s < it.at_s + it.cost_s + tuning.FUTILE_S else None
+            after_s = since_s - it.at_s - it.cost_s
+            if it.to and _is_alike(it, sick) and not it.was_futile:
+                if it.to == sick.host and after_s - unseen_s < tuning.FUTILE_S:
+                    return it
+                if it.at_s - tuning.CURRENT_S / 2 < since_s and after_s < tuning.PASSED_ON_S:
+                    return it
         return None
-
-    def is_futile(self, sick: SickHost) -> bool:
-        same = self.like(sick)
-        return any(it.was_futile and sick.share < it.share + tuning.WORSE for it in same)
 
     def objection(self, sick: SickHost, now_s: float) -> str:
         """To moving this host's ranks now."""
         since_s = now_s - tuning.MOVES_PER_S
         lately = [it for it in self.all if it.symptom and it.at_s > since_s]
-        if self.is_futile(sick):
+        if any(it.came_along and _is_alike(it, sick) for it in self.like(sick)):
             return FUTILE
+        if any(it.was_futile and not it.came_along and _is_alike(it, sick) for it in lately):
+            return "a move for that did not help, since another host then became as slow"
         if sum(it.at_s > since_s for it in self.like(sick)) >= tuning.SAME_RANKS_MOVES:
             return "its ranks have been moved for that twice within an hour"
         if len(lately) >= tuning.MOVES:
@@ -102,5 +103,9 @@ class Moves:
         """The lessons of futile moves are the last to be forgotten."""
         its = self._record.membership
         if len(self.all) > tuning.KEPT_MOVES:
-            self.all.remove(min(self.all[: -tuning.MOVES], key=lambda it: it.was_futile))
+            self.all.remove(min(self.all[: -tuning.MOVES], key=lambda it: it.came_along))
         self._table[its.group] = LaunchMoves(its.launch, tuple(self.all))
+
+
+def _is_alike(move: Move, sick: SickHost) -> bool:
+    return move.symptom == sick.symptom and sick.share < move.share + tuning.WORSE
