@@ -84,6 +84,7 @@ class Move(msgspec.Struct, frozen=True):
     reason: str
     symptom: Symptom | None = None  # None if somebody asked for the move
     share: float = 0.0
+    others: tuple[str, ...] = ()  # the hosts that cost the job time too
     to: str = ""  # once it has been made
     cost_s: float = 0.0  # for which the job then stood still, if that is known
     was_futile: bool = False  # the job at once lost as much to another host

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import logging
 from collections.abc import Callable, Collection, Iterator, Mapping, MutableMapping
+from heapq import nlargest
 
 from msgspec.structs import replace
 
@@ -190,14 +191,15 @@ class Health:
             return "the job has replace_sick=False"
         if not (fit := sum(not self._is_unwell(host) for host in spares)):
             return "the job's spares have lately failed too" if spares else NO_SPARE
-        others = sorted(
-            (it for h, it in launch.shares(now_s).items() if h != sick.host), reverse=True
-        )
-        if sick.share - max(others[fit - 1 :], default=0.0) <= tuning.TOLERANCE / 2:
+        others = {host: it for host, it in launch.shares(now_s).items() if host != sick.host}
+        left = max(sorted(others.values(), reverse=True)[fit - 1 :], default=0.0)
+        if sick.share - left <= tuning.TOLERANCE / 2:
             return "more hosts are as slow than the job has spares"
         if now_s > account.costly_s + max(tuning.CURRENT_S, account.span_s):
             return "it may have healed"
-        moves.order(sick.host, sick.evidence, now_s, sick)
+        named = nlargest(tuning.NAMED_HOSTS, others, key=others.__getitem__)
+        evidence = {"symptom": sick.symptom, "share": sick.share, "others": tuple(named)}
+        moves.order(sick.host, sick.evidence, now_s, **evidence)
         return ""
 
     def _is_unwell(self, host: str) -> bool:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import logging
 from collections.abc import MutableMapping
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -35,11 +36,11 @@ class Moves:
             if entered.get(it.ranks[0], 0) <= it.generation
         }
 
-    def order(self, host: str, reason: str, now_s: float, sick: SickHost | None = None) -> Move:
+    def order(self, host: str, reason: str, now_s: float, **evidence: Any) -> Move:
         """The ranks move after the present step, if a spare can take them."""
         its = self._record.membership
-        move = Move(its.job, host, self.ranks_of(host), its.generation, now_s, reason)
-        self.all.append(replace(move, symptom=sick.symptom, share=sick.share) if sick else move)
+        move = Move(its.job, host, self.ranks_of(host), its.generation, now_s, reason, **evidence)
+        self.all.append(move)
         self._save()
         details = {"job": its.job, "host": host, "ranks": move.ranks, "reason": reason}
         log.info("moving ranks to a spare", extra=details)
@@ -69,7 +70,8 @@ class Moves:
             if it.to and _is_alike(it, sick) and not it.was_futile:
                 if it.to == sick.host and after_s - unseen_s < tuning.FUTILE_S:
                     return it
-                if it.at_s - tuning.CURRENT_S / 2 < since_s and after_s < tuning.PASSED_ON_S:
+                is_new = sick.host not in it.others and since_s > it.at_s - tuning.CURRENT_S
+                if is_new and after_s < tuning.PASSED_ON_S:
                     return it
         return None
 

@@ -25,6 +25,7 @@ PASSED_ON_S = 8.0  # likewise on another host, with a role such as the coordinat
 UNSEEN_S = 45.0  # before a term began: an earlier leader would have judged an earlier move
 WORSE = 0.25  # of the job's time, beyond what a futile move showed to be the ranks' own
 REVIEW_S = 0.2  # between two looks at a launch's accounts
+NAMED_HOSTS = MOVES  # that a move notes as slow too, so that it is not blamed for them
 KEPT_MOVES = 64  # of a launch
 KEPT_S = 7 * 24 * 3600.0  # a host's faults, and the moves of a launch that has ended
 
