@@ -59,11 +59,11 @@ class Door:
     """Abstract sockets, which also keep a second agent out, and a file for containers."""
 
     node: Node
-    on_client: Callable[[int], None]  # is told each one's descriptor
     prepare: Callable[[Membership], Awaitable[None]]
 
     def __init__(self, state: StateDir, host: str, cache: Path, line: Line) -> None:
         self._host = host
+        self.on_client: Callable[[int], None] = lambda descriptor: None
         self.holder = partial(state.holder, "ipc")
         self.seats = Quota(int(SEATS_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0]))
         self.connections: set[Connection] = set()
