@@ -1,5 +1,6 @@
-/* Serves leased groups from the agent's sockets, for as long as nothing comes that needs Python. */
+/* Waits that are too short for Python: an agent's on the sockets of leased groups, and a client's. */
 #define _GNU_SOURCE
+#include <poll.h>
 #include <sched.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -26,6 +27,16 @@ API double spin_now(void) {
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
     return (double)now.tv_sec + (double)now.tv_nsec / 1e9;
+}
+
+/* A client's spin. Returns 1 if a packet has come, plus 2 if a yield took over `lost_ns`. */
+API int spin_for_packet(int descriptor, int most_ns, int lost_ns) {
+    struct pollfd socket = {descriptor, POLLIN, 0};
+    double now_s = spin_now(), before_s = now_s, until_s = now_s + most_ns / 1e9;
+    bool has_come;
+    while (!(has_come = poll(&socket, 1, 0) > 0) && now_s < until_s && now_s < before_s + lost_ns / 1e9)
+        sched_yield(), before_s = now_s, now_s = spin_now();
+    return has_come + 2 * (now_s >= before_s + lost_ns / 1e9);
 }
 
 /* A client that has missed a message must not take a later one for it. */

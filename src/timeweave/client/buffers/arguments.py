@@ -125,10 +125,15 @@ def is_int_list(value: object) -> bool:
     return type(value) is list and set(map(type, value)) == {int}
 
 
+def adds_up(counts: Any, size: int, total: int) -> bool:
+    """Whether they are a list of so many sound counts."""
+    return is_int_list(counts) and len(counts) == size and sum(counts) == total and min(counts) >= 0
+
+
 def read_counts(name: str, value: Any, arrays: list[np.ndarray], size: int) -> np.ndarray:
     """A row of elements for each of the process's ranks. None splits each array evenly."""
     totals = [array.size for array in arrays]
-    if is_int_list(value) and len(value) == size and [sum(value)] == totals and min(value) >= 0:
+    if len(totals) == 1 and adds_up(value, size, totals[0]):
         return np.array([value], np.int64)  # a tenth of the time, for a short list
     if value is None:
         if uneven := [total for total in totals if total % size]:

@@ -111,7 +111,8 @@ class Calls:
                 datas = per_rank("data", data, count)
             channel.check()
             channel.hazards.enter(channel, outs, datas)
-            channel.wait_for_room()
+            if channel.ledger.open:
+                channel.wait_for_room()
             operation = channel.programs.apply(kind, outs, datas, options, self.label)
             pending = channel.submit(operation, self._awaited)
             self._family.has_aborted = False

@@ -30,6 +30,7 @@ import math
 import os
 import threading
 import time
+import weakref
 from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import partial
 from queue import Empty, SimpleQueue
@@ -446,7 +447,7 @@ class Pairs:
     def note_blocked(self, transfer: Transfer, since_s: float) -> None:
         """The calling thread will do nothing else until that has ended."""
         family, channels = self.group._family, self._awaited_by(transfer)
-        family.standstill.note({each: each.ledger.numbered for each in channels}, since_s)
+        family.standstill.note([(weakref.ref(it), it.ledger.numbered) for it in channels], since_s)
         if len(channels) == 1:
             family.waits.tell(channels[0], transfer, threading.get_ident(), since_s)
 

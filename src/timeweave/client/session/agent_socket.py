@@ -15,6 +15,7 @@ import msgspec
 
 from timeweave.agent import ipc
 from timeweave.agent.beacon import own_beacon
+from timeweave.agent.library import native
 from timeweave.agent.pulse import own_pulse, peer_pid
 from timeweave.client.buffers.memory import MemoryFile, Region
 from timeweave.errors import CollectiveError
@@ -28,11 +29,12 @@ SILENCE_S = 20  # an agent that says nothing for this long, with a call open, is
 PIECE_BYTES = ipc.MAX_MESSAGE_BYTES // 2
 RETRY_S = 0.05
 CHECK_S = 0.5
-SPIN_S = 1e-3  # a longer wait gains little from saving one wake-up
-LOST_CORE_S = 100e-6  # a yield that takes this long has let another task run
+SPIN_NS = 1_000_000  # a longer wait gains little from saving one wake-up
+LOST_CORE_NS = 100_000  # a yield that takes this long has let another task run
 MAX_FUTILE_RESTS, MAX_CROWDED_RESTS = 64, 16384  # waits without a spin, after one that went badly
 
 decode = msgspec.msgpack.Decoder(ipc.ToClient).decode
+_CAME, _LOST_CORE = 1, 2
 _ONE_ANSWER = (ipc.MAX_ANSWER_BYTES,)
 _sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
 
@@ -205,17 +207,13 @@ class AgentSocket:
                 pass
 
     def _spin(self) -> bool:
-        """Whether a packet came within SPIN_S. It yields, and rests once it has lost its core."""
+        """Whether a packet came within SPIN_NS. It yields, and rests once it has lost its core."""
         if self._rests:
             self._rests -= 1
             return False
-        poll, clock = self._poll, time.monotonic
-        now_s = before_s = clock()
-        until_s = now_s + SPIN_S
-        while not (came := bool(poll(0))) and now_s < min(until_s, before_s + LOST_CORE_S):
-            os.sched_yield()
-            before_s, now_s = now_s, clock()
-        if now_s >= before_s + LOST_CORE_S:
+        outcome = native.spin_for_packet(self._socket.fileno(), SPIN_NS, LOST_CORE_NS)
+        came = outcome in (_CAME, _CAME + _LOST_CORE)
+        if outcome >= _LOST_CORE:
             self._rests = self._crowded_rests = min(4 * self._crowded_rests + 64, MAX_CROWDED_RESTS)
         elif not came:
             self._rests = self._futile_rests

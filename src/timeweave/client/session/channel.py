@@ -67,6 +67,7 @@ DOUBT_S = 4.0  # after a resumption, for which a failure may be another restart 
 JUST_STEPPED_S = 5.0
 PARENT_READ_S = 0.1  # for a parent group's thread to read what has come
 OWN_VERDICT_S = 2.0  # for which a subgroup goes on after its step of `run` has failed
+QUICK_COPY_BYTES = 2 << 20  # a thread that waits for such a call copies its own block, unaided
 MAX_OPEN_CALLS = 64  # a further one waits, which bounds the scratch memory and the agent's queue
 FORKED = "a group cannot be used in a process forked from its own"
 
@@ -182,7 +183,8 @@ class Channel:
     def check(self) -> None:
         if reason := self.failure or self._wishes.reason:
             raise self._family.broken(reason)
-        self.check_process()
+        if self._pid != os.getpid():
+            raise CollectiveError(FORKED)
 
     def check_process(self) -> None:
         """A forked child has no thread that could end a call."""
@@ -291,7 +293,8 @@ class Channel:
             self.hazards.calls[call] = self
             self._release(call)
         if operation.own_blocks:
-            operation.own_blocks.start()
+            is_quick = awaited and operation.program.moved_bytes <= QUICK_COPY_BYTES
+            (operation.own_blocks.finish if is_quick else operation.own_blocks.start)()
         if not awaited:
             self._nudges.put(None)
         return pending
@@ -337,13 +340,13 @@ class Channel:
     def wait_for(self, pending: Pending, timeout_s: float | None) -> None:
         """Ctrl-C, or whatever else a signal's handler raises, aborts the group."""
         self.check_process()
-        if self._is_reading:
+        if (thread := threading.get_ident()) in (self._reader, self._thread.ident):
             raise TimeweaveError("a callback cannot wait for a later call of the same group")
         try:
             now_s, for_s = time.monotonic(), math.inf if timeout_s is None else timeout_s
-            self._family.standstill.note({self: pending.step}, now_s, for_s)
+            self._family.standstill.note([(weakref.ref(self), pending.step)], now_s, for_s)
             if timeout_s is None:
-                self._waits.latest = weakref.ref(pending), threading.get_ident(), now_s
+                self._waits.latest = weakref.ref(pending), thread, now_s
                 self._read_for(pending)
             if pending.outcome is None:
                 self._bell.until(lambda: pending.outcome is not None, timeout_s)
@@ -509,7 +512,9 @@ class Channel:
         elif type(message) is ipc.Committed:
             if message.packable_bytes:
                 self.ledger.note_saving(message)
-            self._on_committed(message.step)
+            self.ledger.committed = step = message.step
+            self._note_commit(step)
+            self._return_up_to(step)
         elif type(message) is ipc.Decided:
             self.ledger.committed = message.step
         elif type(message) is ipc.Ready:
@@ -572,11 +577,6 @@ class Channel:
         elif not call.operation.overwrites_input:
             call.deliver()
 
-    def _on_committed(self, step: int) -> None:
-        self.ledger.committed = step
-        self._note_commit(step)
-        self._return_up_to(step)
-
     def _note_commit(self, step: int) -> None:
         calls = self.ledger.open
         has_sequel = len(calls) > 1 and calls[1].is_sequel
@@ -585,7 +585,8 @@ class Channel:
     def _return_up_to(self, step: int) -> None:
         calls = self.ledger.open
         while calls and (call := calls[0]).last_step <= step:
-            call.deliver()
+            if not call.delivered:
+                call.deliver()
             if call.not_before_s and (early_s := call.not_before_s - time.monotonic()) > 0:
                 self._pause(early_s)
             self.hazards.calls.pop(call, None)
@@ -595,7 +596,8 @@ class Channel:
             self.programs.give_back(call.operation)
             if self._bell.waiters:
                 self._bell.ring()
-            call.pending.run_callbacks(on_own_thread=not self._reader)
+            if call.pending.callbacks:
+                call.pending.run_callbacks(on_own_thread=not self._reader)
 
     def _pause(self, for_s: float) -> None:
         self._bell.until(lambda: self._wishes.hurry, for_s)

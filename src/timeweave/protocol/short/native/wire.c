@@ -1,4 +1,5 @@
 /* The forms of messages: msgpack's unsigned numbers, flags and arrays, and a keyed BLAKE2b. */
+#include <endian.h>
 #include <string.h>
 
 #include "short.h"
@@ -65,9 +66,11 @@ static uint64_t rotated(uint64_t word, int bits) { return word >> bits | word <<
 
 static void compress(uint64_t *state, const uint8_t *bytes, int length, int bytes_so_far, bool is_last) {
     uint64_t words[16] = {0}, v[16];
-    for (int i = 0; i < length; i++) words[i / 8] |= (uint64_t)bytes[i] << 8 * (i % 8);
+    memcpy(words, bytes, (size_t)length);
+    for (int i = 0; i < 16; i++) words[i] = le64toh(words[i]);
     memcpy(v, state, sizeof INITIAL), memcpy(v + 8, INITIAL, sizeof INITIAL);
     v[12] ^= (uint64_t)bytes_so_far, v[14] ^= -(uint64_t)is_last;
+#pragma GCC unroll 12
     for (int round = 0; round < 12; round++) {
 #pragma GCC unroll 16
         for (int turn = 0; turn < 16; turn++) { /* two for each column, and then for each diagonal */
