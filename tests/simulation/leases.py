@@ -60,7 +60,7 @@ class LeasingHost(Host):
     @staticmethod
     def _close(pump: Pump, close, leases) -> None:
         """A real agent's pump ends with its process. This one's nets must outlast their runs."""
-        for lease, _ in leases.values():
+        for lease, *_ in leases.values():
             Begun(lease.run, 0, 0, False, False, None).stop(pump)
         close()
 
@@ -169,11 +169,13 @@ class PacketJob(Job):
         return None if counts is None else self.span(self._placed(counts).view(np.uint8).data)
 
 
-def on_switches(collective: str, ranks: tuple[int, ...], switches: int = 1) -> Workload:
+def on_switches(
+    collective: str, ranks: tuple[int, ...], switches: int = 1, latency_us: float = 5
+) -> Workload:
     """Every host has a cable to each."""
     servers = tuple(Server(f"h{number}", count) for number, count in enumerate(ranks))
     names = [f"s{number}" for number in range(switches)]
-    cables = tuple(Cable(server.name, name, 10, 5) for server in servers for name in names)
+    cables = tuple(Cable(server.name, name, 10, latency_us) for server in servers for name in names)
     topology = Topology(servers, cables, tuple(map(Switch, names)))
     return Workload(topology, collective, tuple(range(len(ranks))), ranks, BLOCK_BYTES * sum(ranks))
 

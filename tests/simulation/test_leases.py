@@ -34,10 +34,10 @@ def test_no_history_breaks_a_promise(workload):
     assert all(tally[stage] for stage in (library.WAITING, library.RUNNING, library.HELD))
 
 
-def job_on(collective="all-to-all", steps=20, shape=lambda _: 64, seed=1, **options):
-    workload = on_switches(collective, RANKS)
+def job_on(collective="all-to-all", steps=20, shape=lambda _: 64, latency_us=5, **options):
+    workload = on_switches(collective, RANKS, latency_us=latency_us)
     version = Version(plan_fallback(workload)[0], "first")
-    network = Network(workload.topology, seed, Controller(version), LeasingHost)
+    network = Network(workload.topology, 1, Controller(version), LeasingHost)
     return PacketJob(network, steps, shape, **options)
 
 
@@ -107,6 +107,42 @@ def test_two_groups_of_the_same_hosts_are_leased_at_once():
     assert sum(host.leased_steps for host in job.hosts) > 0.7 * 50 * len(
         job.clients + other.clients
     )
+
+
+@pytest.mark.parametrize(("steps", "skew_s"), [(1, 0.5), (40, 0.006)], ids=["one", "many"])
+def test_a_vote_excuses_the_time_that_steps_of_another_group_took(steps, skew_s):
+    job, votes = job_on(steps=WARM), []
+    job.lingers = True
+    finish(job)
+    other = PacketJob(job.network, steps, lambda _: 64, group="world/0.other", skew_s=skew_s)
+    finish(other)
+    job.network.drops = lambda _, message, __: type(message) is Vote and votes.append(message)
+    job.step_count += 1
+    for client in job.clients:
+        job.running.add(client)
+        client.thaw()
+    assert not any(finish(job))
+    votes = [vote for vote in votes if RANKS[vote.source] == 1]
+    for vote in votes:
+        (client,) = (it for it in other.clients if it.ranks[0] == vote.last_rank)
+        waited_s = sum(client.ended_s[step] - client.made_s[step] for step in range(steps))
+        assert vote.arrival.last_away_us / 1e6 == pytest.approx(waited_s, rel=0.01)
+    assert votes
+
+
+def test_queued_calls_overlap_where_flights_are_long():
+    def duration_s(interference):
+        job = job_on(steps=40, latency_us=2000, queued=3)
+        for host in job.hosts:
+            host.interference = interference
+        reach(job, WARM)
+        for client in job.clients:  # a pause, in which the group is leased
+            client.frozen_s = 0.0
+            job.network.at(job.network.now + 0.1, client.thaw)
+        assert not any(finish(job))
+        return job.network.now
+
+    assert duration_s(0) < 1.02 * duration_s(1)
 
 
 def test_a_leased_step_sends_only_votes_and_confirmations():
@@ -225,7 +261,7 @@ def test_a_word_with_another_key_counts_for_nothing():
     job = job_on()
     reach(job, WARM)
     short, group = job.hosts[1].node.site.short, job.clients[0].group.id
-    ((lease, _),) = short.leases.values()
+    ((lease, *_),) = short.leases.values()
     vote = Vote(group, 2, lease.number, 2**64 - 1, 2**40, lease.vote.table_ready, 300, 70000, True)
     sealed = datagrams.seal(b"", datagrams.encode(vote), KEY)
     damaged = [sealed[:i] + bytes([sealed[i] ^ 1]) + sealed[i + 1 :] for i in range(len(sealed))]

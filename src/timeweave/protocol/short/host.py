@@ -5,7 +5,6 @@ from __future__ import annotations
 import ctypes
 from array import array
 from collections.abc import Callable, Sequence
-from math import inf
 from typing import Any, NamedTuple
 
 from timeweave.protocol import tuning
@@ -32,13 +31,18 @@ class Outside(NamedTuple):
     wake: Callable[[], object]  # a hint that a step has moved on, so that more will soon come
 
 
+class Entry(NamedTuple):
+    lease: Any  # of short.h
+    take_back: Callable[[], None]
+    log_waits: Callable[[], None]  # enters its latest steps in the host's log of attendance
+
+
 class ShortSteps:
     def __init__(self, world: World, key: bytes) -> None:
         self._world, self._key = world, key
         self.outside: Outside | None = None  # with none, no group is ever leased
-        self.leases: dict[int, tuple[Any, Callable[[], None]]] = {}  # by group, with what ends each
-        self.waited_s = -inf  # when a step that kept its ranks for long last committed
-        self._active_s = 0.0
+        self.leases: dict[int, Entry] = {}  # by group
+        self._active_s = self._logged_s = 0.0
 
     def connect(self, outside: Outside) -> None:
         self.outside, self.native = outside, library.native
@@ -55,27 +59,36 @@ class ShortSteps:
         self.address = ctypes.addressof(self.c)
         self._world.pump.collect = self._collect
 
-    def add(self, group: int, lease: Any, take_back: Callable[[], None]) -> None:
-        self.leases[group] = lease, take_back
+    def add(self, group: int, entry: Entry) -> None:
+        self.leases[group] = entry
         self._list_leases()
 
     def remove(self, group: int) -> None:
-        lease, _ = self.leases.pop(group)
-        self.c.open_steps -= lease.stage != library.WAITING
+        self.log_waits()
+        self.c.open_steps -= self.leases.pop(group).lease.stage != library.WAITING
         self._list_leases()
 
     def _list_leases(self) -> None:
-        places = array("L", [ctypes.addressof(lease) for lease, _ in self.leases.values()])
+        places = array("L", [ctypes.addressof(entry.lease) for entry in self.leases.values()])
         self.c.leases, self.c.lease_count = places.tobytes(), len(places)
 
     def take_all_back(self) -> None:
-        for _, take_back in list(self.leases.values()):
-            take_back()
+        for entry in list(self.leases.values()):
+            entry.take_back()
 
-    def note_wait(self, now_s: float) -> None:
-        """Only Python can tell `why` that this has made the ranks late for their other groups."""
-        self.waited_s = now_s
-        self.take_all_back()
+    def log_waits(self) -> None:
+        """Before the log of attendance is read, or grows. It is in the order of commits."""
+        if self.leases and self.c.spent_s != self._logged_s:
+            self._logged_s = self.c.spent_s
+            for entry in sorted(self.leases.values(), key=lambda it: it.lease.returned_s):
+                entry.log_waits()
+
+    def spend(self, took_s: float) -> float:
+        """A step in Python has taken so long. Returns the time of all the host's steps so far."""
+        if self.outside:
+            self.log_waits()
+            self._logged_s = self.c.spent_s = self.c.spent_s + took_s
+        return self._logged_s
 
     # These two return False if Python must deal with the message.
 
@@ -109,6 +122,6 @@ class ShortSteps:
             self._timer.set(max(due_s - self._world.now(), 0))
         if self.c.is_wanted:
             self.c.is_wanted = False
-            for lease, take_back in list(self.leases.values()):
+            for lease, take_back, _ in list(self.leases.values()):
                 if lease.is_wanted:
                     take_back()

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.messages import Confirmation, Vote
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.short import library
@@ -36,8 +37,10 @@ class Terms(NamedTuple):
     leads: bool  # that step is not its call's first
     votes_to: Sequence[Lane]
     confirmations_to: Sequence[Lane]
-    running_s: float  # as in short.h
+    running_s: float  # these four as in short.h
     held_s: float
+    spent_s: float
+    queues: bool
 
 
 class Finished(NamedTuple):
@@ -93,6 +96,7 @@ class Lease:
         self.shapes, self.first = list(shapes), vote.step
         c.shapes = array("L", [ctypes.addressof(shape.c) for shape in self.shapes]).tobytes()
         c.shape_count, c.running_s, c.held_s = len(self.shapes), terms.running_s, terms.held_s
+        c.most_away_s, c.spent_s, c.queues = limits.NOTED_AWAY_S, terms.spent_s, terms.queues
         for index, link in enumerate(self.links):
             caller, table = c.callers[index], array("Q")
             for number, view in link.used_segments().items():
@@ -108,6 +112,14 @@ class Lease:
     def let_go(self) -> None:
         """Python has its own hold on the open step's memory."""
         self.shapes, self._views = [], []
+
+    def take_waits(self) -> list[float]:
+        """For each client, the time that it has spent in steps since the last call of this."""
+        callers = self.c.callers[: self.c.caller_count]
+        waits_s = [caller.waited_s for caller in callers]
+        for caller in callers:
+            caller.waited_s = 0.0
+        return waits_s
 
     def step(self, number: int) -> Any:
         """Its place, which may hold another."""

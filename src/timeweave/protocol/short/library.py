@@ -73,6 +73,7 @@ Caller = _structure(
     ("ranks segments", c_char_p),
     ("segment_count queued_bytes", c_int64),
     ("queue", c_void_p),
+    ("waited_s", c_double),
 )
 Targets = _structure("Targets", ("packed", c_char_p), ("count", c_int64))
 Timed = _structure(
@@ -90,10 +91,11 @@ Lease = _structure(
     ("callers", ctypes.POINTER(Caller)),
     ("shapes", c_char_p),
     ("caller_count shape_count", c_int64),
-    ("running_s held_s", c_double),
+    ("running_s held_s most_away_s", c_double),
+    ("queues", c_int64),
     ("counts", c_void_p),
     ("number stage", c_int64),
-    ("due_s returned_s", c_double),
+    ("due_s returned_s spent_s", c_double),
     ("leads", c_int64),
     ("call_began_s", c_double),
     ("run", c_void_p),
@@ -113,7 +115,7 @@ Host = _structure(
     ("sample_gap_s", c_double),
     ("leases", c_char_p),
     ("lease_count is_wanted open_steps", c_int64),
-    ("active_s", c_double),
+    ("active_s spent_s", c_double),
     ("serials event_count", c_int64),
     ("kept_events", ctypes.c_char * (MAX_EVENTS * EVENT_BYTES)),
 )

@@ -50,7 +50,7 @@ class Attendance:
         ids = roster.membership.members[roster.me].ranks
         self._ids = dict(zip(roster.ranks(roster.me), ids, strict=True))
         self.called_s: dict[int, float] = {}  # in the open step, by rank id; the earliest first
-        self.since_s = float("-inf")  # the last commit
+        self._since_s = float("-inf")  # the last commit
 
     def called(self, ranks: Iterable[int], now: float) -> None:
         for rank in ranks:
@@ -58,16 +58,22 @@ class Attendance:
 
     def committed(self, step: int, now: float) -> None:
         self._log.append(Attended(self._launch, self._group, step, self.called_s, now))
-        self.called_s, self.since_s = {}, now
+        self.called_s, self._since_s = {}, now
+
+    def waited(self, step: int, waits_s: Iterable[tuple[Iterable[int], float]], now: float) -> None:
+        """Many steps up to this one, as one. `waits_s` has some ranks, and their time in all."""
+        called_s = {self._ids[rank]: now - wait_s for ranks, wait_s in waits_s for rank in ranks}
+        self._log.append(Attended(self._launch, self._group, step, called_s, now))
+        self._since_s = now
 
     def arrival(self) -> Arrival:
         called_s, log = self.called_s, self._log
-        if len(called_s) == 1 and log and log[-1].committed_s <= self.since_s:
+        if len(called_s) == 1 and log and log[-1].committed_s <= self._since_s:
             return _ON_TIME
         first, last = next(iter(called_s)), next(reversed(called_s))
         first_s = 0.0
         by_group: dict[int, list[tuple[float, int]]] = {}
-        since_s, first_called_s, last_called_s = self.since_s, called_s[first], called_s[last]
+        since_s, first_called_s, last_called_s = self._since_s, called_s[first], called_s[last]
         for launch, group, step, theirs_s, committed_s in reversed(log):
             if committed_s <= since_s:
                 break

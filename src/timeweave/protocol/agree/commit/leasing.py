@@ -15,6 +15,7 @@ from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.messages import GroupMessage
 from timeweave.protocol.calls import RankCall
 from timeweave.protocol.short import library
+from timeweave.protocol.short.host import Entry
 from timeweave.protocol.short.lease import Lease
 from timeweave.protocol.short.shapes import Labels, Shapes
 from timeweave.protocol.world import Client, Link
@@ -60,8 +61,7 @@ class Leasing:
         now_s, shapes = context.now(), self._shapes
         if not shapes.known or (root and not root.may_lease) or not (terms := member.lease_terms()):
             return
-        is_idle = now_s > self._stepped_s + limits.LEASED_IDLE_S
-        if is_idle or host.waited_s > member.attendance.since_s:
+        if now_s > self._stepped_s + limits.LEASED_IDLE_S:
             return
         shapes.review(member.table.active, member.table.borrowed, self._site.steer)
         senders = {shape.ran.sender for shape in shapes.known.values()}
@@ -76,7 +76,7 @@ class Leasing:
 
     def _begin(self, lease: Lease) -> None:
         context, host, root = self._context, self._host, self._root
-        host.add(self._roster.id, lease.c, context.settle)
+        host.add(self._roster.id, Entry(lease.c, context.settle, self._log_waits))
         for vote in root.round.votes.values() if root else self._member.early_votes:
             data = datagrams.seal(b"", datagrams.encode(vote), self._site.key)
             if not host.native.short_hear(host.address, data, len(data), context.now()):
@@ -88,6 +88,12 @@ class Leasing:
         context.take_back = self._take_back
         self._member.rest()
         self._renewal.ensure(limits.LEASE_S)
+
+    def _log_waits(self) -> None:
+        lease, member = self._lease, self._member
+        if lease and any(waits_s := lease.take_waits()):
+            each = zip(map(member.callers.ranks.__getitem__, self._clients), waits_s, strict=True)
+            member.attendance.waited(lease.c.number - 1, each, lease.c.returned_s)
 
     def _take_back(self) -> None:
         lease, member, me = self._lease, self._member, self._roster.me
@@ -146,4 +152,4 @@ class Leasing:
             recent.keep(self._roster, step.record, step.sent)
             if root:
                 root.sample_leased(step)
-        self._member.note_leased(c.returned_s, bool(c.leads), c.call_began_s)
+        self._member.note_leased(c.spent_s, bool(c.leads), c.call_began_s)

@@ -135,6 +135,7 @@ class Member:
         self._retiring = ""
         self.told = False  # it has had the final verdict, or the root is gone
         self._audited_s = float("-inf")
+        self._spent_s = 0.0  # by all of the host's steps, when this group's last returned
 
         self._exchange = Exchange(context.site, roster, partial(context.run, self._fail_step))
         self._shortcut = Shortcut(context, self._exchange.bad_links)
@@ -482,6 +483,7 @@ class Member:
         roster, callers = self._roster, self.callers
         head = roster.id, roster.me, self.number, tag_of(call.signature, version), call.balance
         vote = Vote(*head, 0, 0, callers.last_rank, shared, callers.can_reform)
+        self._context.site.short.log_waits()
         vote.arrival, vote.size = self.attendance.arrival(), call.size * (call.counts is not None)
         if not step.brief and call.load_bytes:
             vote.load = heaviest(step.load)
@@ -565,6 +567,8 @@ class Member:
         if self._call and (load_bytes := self._call.load_bytes):
             self._context.site.recent.note_load(self._roster, load_bytes)
         self._shortcut.forget(self.number)
+        first_s = min(self.attendance.called_s.values())
+        self._spent_s = self._context.site.short.spend(record.committed_s - first_s)
         self.attendance.committed(self.number, record.committed_s)
         for client in self.callers.waiting:
             self.attendance.called(self.callers.ranks[client], record.committed_s)
@@ -575,8 +579,6 @@ class Member:
         if self.fault:
             self.end(self.fault)
             return
-        if record.committed_s > record.called_s + limits.NOTED_WAIT_S:
-            self._context.site.short.note_wait(record.committed_s)
         if ran:
             self._owner.member_ran(ran)
         self._take_calls(now := self._now(), now)
@@ -626,7 +628,8 @@ class Member:
             self._context.round_trip_s, uplink.root.round_trip_s if uplink.root else 0
         )
         waits_s = limits.LEASED_STEP_S + trips_s, limits.REMINDER_S + trips_s
-        return Terms(vote, self.lookout.goes_on, votes_to, to_all, *waits_s)
+        queues = self._context.round_trip_s < limits.OVERLAPPED_TRIP_S
+        return Terms(vote, self.lookout.goes_on, votes_to, to_all, *waits_s, self._spent_s, queues)
 
     @property
     def early_votes(self) -> Iterable[Vote]:
@@ -641,8 +644,8 @@ class Member:
             self._shortcut.skip_to(number)
         self.number, self._exchange.begun, self._vote = number, begun, vote
 
-    def note_leased(self, returned_s: float, leads: bool, began_s: float) -> None:
-        self.attendance.since_s = returned_s
+    def note_leased(self, spent_s: float, leads: bool, began_s: float) -> None:
+        self._spent_s = spent_s
         self.lookout.note_leased(leads, began_s)
 
     def take_calls(

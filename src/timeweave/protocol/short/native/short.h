@@ -77,6 +77,7 @@ typedef struct {
     const Mapped *segments;
     int64_t segment_count, queued_bytes;
     uint8_t *queue;
+    double waited_s; /* in all the steps since Python last logged that */
 } Caller;
 
 typedef struct {
@@ -107,11 +108,14 @@ typedef struct {
     Shape **shapes;
     int64_t caller_count, shape_count;
     double running_s, held_s; /* for which a step may wait for its data, and for the others' word */
+    double most_away_s;       /* in other groups, after which only Python's vote will do: it tells of that */
+    int64_t queues;           /* whether it takes a call behind an open one */
     int64_t *counts;          /* of the open step, as they were when it began */
 
     int64_t number, stage;
     double due_s;        /* when Python takes the open step back */
     double returned_s;   /* the last step */
+    double spent_s;      /* the host's, at that time */
     int64_t leads;       /* the last step's call has another */
     double call_began_s; /* of that call; 0 if it began in Python */
     Run *run;
@@ -149,6 +153,7 @@ typedef struct {
     int64_t is_wanted;  /* some lease is */
     int64_t open_steps; /* that have begun, and have not returned */
     double active_s;    /* when one last began, became whole or returned */
+    double spent_s;     /* by all of the host's steps so far, Python's too */
     int64_t serials, event_count;
     Event kept_events[MAX_EVENTS]; /* the pump's, for Python */
 } Host;

@@ -74,7 +74,8 @@ static bool begin(Host *host, Lease *lease) {
     Step *step = step_of(lease, lease->number);
     int is_whole = 0;
     step->first_called_s = first_s, step->called_s = last_s, step->last_rank = last_rank;
-    if (!start_run(host, lease, step, &is_whole)) return want(host, lease), false;
+    bool is_held_up = host->spent_s > lease->spent_s + lease->most_away_s;
+    if (is_held_up || !start_run(host, lease, step, &is_whole)) return want(host, lease), false;
     lease->stage = RUNNING, lease->due_s += lease->shapes[step->shape]->planned_s;
     host->open_steps++, host->active_s = last_s;
     if (is_whole) hold(host, lease);
@@ -130,11 +131,13 @@ static void finish(Host *host, Lease *lease, Step *step) {
     short_free(host, lease->tables);
     host->active_s = step->committed_s = host->now(), host->open_steps--;
     count(host, lease, step), sample(host, lease, step);
-    lease->returned_s = step->committed_s;
+    lease->spent_s = host->spent_s += step->committed_s - step->first_called_s;
     for (Caller *caller = lease->callers; caller < lease->callers + lease->caller_count; caller++) {
+        caller->waited_s += step->committed_s - fmax(first_queued(caller).called_s, lease->returned_s);
         int64_t bytes = (int64_t)sizeof(Queued) + first_queued(caller).bytes;
         memmove(caller->queue, caller->queue + bytes, (size_t)(caller->queued_bytes -= bytes));
     }
+    lease->returned_s = step->committed_s;
     if (!lease->leads) lease->call_began_s = step->first_called_s;
     lease->leads = lease->shapes[step->shape]->leads;
     lease->number++, lease->stage = WAITING, lease->run = NULL, lease->tables = NULL, lease->has_lost_frames = false;
@@ -164,7 +167,8 @@ int short_call(Host *host, int descriptor, const uint8_t *packet, int length) {
         for (Caller *caller = (*each)->callers; caller < (*each)->callers + (*each)->caller_count; caller++) {
             if (caller->descriptor != descriptor) continue;
             int64_t end = caller->queued_bytes + (int64_t)sizeof(Queued) + length;
-            if (end > QUEUE_BYTES || !is_known(*each, packet, length)) return false;
+            bool has_room = end <= QUEUE_BYTES && (!caller->queued_bytes || (*each)->queues);
+            if (!has_room || !is_known(*each, packet, length)) return false;
             memcpy(caller->queue + caller->queued_bytes, &(Queued){host->now(), length}, sizeof(Queued));
             memcpy(caller->queue + end - length, packet, (size_t)length);
             caller->queued_bytes = end;
