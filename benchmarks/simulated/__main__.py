@@ -60,8 +60,7 @@ def line(step: Step, links: bool) -> str:
 @click.option("--size", help="Of one rank, in place of the workload's.")
 @click.option("--slowdown", default=Scene.slowdown, type=POSITIVE)
 @click.option("--queue-bytes", default="1MiB", help="Of each link that leaves a switch.")
-@click.option("--silent-switches", is_flag=True, help="Where they hash, no port is ever steered.")
-@click.option("--datagrams/--tcp", default=Scene.datagrams, help="Where switches hash.")
+@click.option("--silent-switches", is_flag=True, help="Where they hash, no route can be traced.")
 @click.option(
     "--jitter-us",
     default=50.0,

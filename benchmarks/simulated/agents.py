@@ -12,16 +12,13 @@ import numpy as np
 
 from benchmarks.simulated.controller import Controller
 from benchmarks.simulated.event_loop import EventLoop
-from benchmarks.simulated.hashing import Socket
 from benchmarks.simulated.host import Host
-from benchmarks.simulated.library import substituted
 from benchmarks.simulated.network import Network
 from benchmarks.simulated.processor import BusyHost, on_this_thread, timed_pumps
 from benchmarks.simulated.ranks import Client, Group, calls_of
 from benchmarks.simulated.scene import Scene
 from benchmarks.simulated.senders import Outcome
 from benchmarks.simulated.tokens import Routed
-from timeweave.agent import sockets
 from timeweave.bench.conductor import UPGRADE_S
 from timeweave.bench.results import packed_share
 from timeweave.model.mix import Mix
@@ -35,7 +32,6 @@ class Agents:
         stack.callback(lambda: [host.pump.close() for host in self.hosts])
         loop = EventLoop(network, on_this_thread)
         stack.enter_context(loop.running())
-        stack.enter_context(substituted("timeweave.agent", sockets.dial, partial(Socket, network)))
         self.controller = Controller(loop)
         make = partial(Host, silent=scene.silent_switches)
         if scene.processor_factor is not None:

@@ -20,7 +20,6 @@ class EventLoop(asyncio.BaseEventLoop):
         """`adopt` is given each callback that is no task's, and returns what to call instead."""
         super().__init__()
         self._network, self._tasks, self._adopt = network, set(), adopt
-        self._writers: set[int] = set()
 
     def time(self) -> float:
         return self._network.now
@@ -37,15 +36,6 @@ class EventLoop(asyncio.BaseEventLoop):
 
     def call_soon(self, callback: Callable, *args, context: Context | None = None):
         return self.call_at(self.time(), callback, *args, context=context)
-
-    def add_writer(self, fd: int, callback: Callable, *args) -> None:
-        """A descriptor is a pipe, which is writable once it has connected."""
-        self._writers.add(fd)
-        self._network.connecting[fd] = self._adopt(lambda: fd in self._writers and callback(*args))
-
-    def remove_writer(self, fd: int) -> None:
-        self._writers.discard(fd)
-        self._network.connecting.pop(fd, None)
 
     def run_in_executor(self, executor: object, func: Callable, *args) -> asyncio.Future:
         future = self.create_future()

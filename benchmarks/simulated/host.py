@@ -8,7 +8,7 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from benchmarks.simulated import hashing
-from benchmarks.simulated.network import Network
+from benchmarks.simulated.network import Network, mirror
 from timeweave.agent.transport import REDIAL_S
 from timeweave.model.membership import Membership
 from timeweave.protocol.node import Node
@@ -36,10 +36,10 @@ class Host:
         self.logged: list[tuple[float, str, dict]] = []
         self._native.sim_host(index, self.pump.address, self._epoch_s, self._drift)
         self._native.sim_enter(index)
-        if network.datagrams:
-            self.pump.spray(self.incarnation, MTU - IP_UDP_BYTES, BURST_BYTES, SOURCE_PORTS)
-        self._dialer = hashing.dialer_of(self, silent)
         self._hashes = network.topology.routing == "ecmp"
+        if self._hashes:
+            self.pump.spray(self.incarnation, MTU - IP_UDP_BYTES, BURST_BYTES, SOURCE_PORTS)
+        self._spared: dict[Lane, frozenset[int]] = {}
         self._silent, self._traced_s = silent, 0.0
         self._traced: dict[tuple[Lane, int], tuple[int, ...]] = {}
         self.node = Node(self, self.name, self.incarnation, KEY, network.fabric)
@@ -48,11 +48,6 @@ class Host:
         self._native.sim_enter(self.index)
         action(*arguments)
         self._native.sim_serve(self.index, False)
-
-    def touch(self) -> None:
-        """Before a call to the pump that `run` did not begin."""
-        self._native.sim_enter(self.index)
-        self.after(0, lambda: None)
 
     def receive(self, data: bytes) -> None:
         self.run(self.node.on_datagram, data, self.now())
@@ -65,14 +60,9 @@ class Host:
     # The pump's Transport
 
     def dial(self, lane: Lane) -> None:
-        if self._hashes and self._dialer.takes(lane):
-            self._dialer.dial(lane)
-        else:
-            self._native.sim_attach(self.network.connect(self.network.route_of(lane)), lane)
+        self._native.sim_attach(self.network.connect(self.network.route_of(lane)), lane)
 
     def broken(self, handle: int, lane: Lane | None, cause: int) -> None:
-        if lane:
-            self._dialer.broken(lane, handle, cause)
         if lane and cause == errno.ECONNRESET:
             self.after(REDIAL_S, partial(self.pump.open, lane))
 
@@ -105,20 +95,24 @@ class Host:
     def report_links(self, report: LinkReport) -> None:
         self._controller.report_links(report)
 
-    def blind_share(self, lanes: Sequence[Lane], must_steer: bool) -> float:
-        return self._dialer.blind_share(lanes, must_steer)
-
-    def hold_routes(self, holds: bool) -> None:
-        self._dialer.hold_routes(holds)
-
-    def redial(self, lane: Lane) -> None:
-        self._dialer.redial(lane)
+    def spare(self, lanes: Sequence[Lane], links: frozenset[int]) -> None:
+        """Routes are known at once or never."""
+        for lane in lanes if self.network.known_routes and not self._silent else ():
+            if self._spared.get(lane, frozenset()) != links:
+                self._spared[lane], route_of = links, partial(self.network.hashed_route, lane)
+                ports = (port for port in range(SOURCE_PORTS) if links.isdisjoint(route_of(port)))
+                self.pump.allow_ports(lane, sum(1 << port for port in ports))
 
     def ignores_ports(self, lane: Lane) -> bool:
-        return self._dialer.ignores_ports(lane)
+        return self.network.ignores_ports
 
-    def test_lane(self, lane: Lane, works: Callable[[], None]) -> None:
-        self._dialer.test(lane, partial(self.after, 0, works))
+    def accepts(self, lane: Lane, accepted: Callable[[], None]) -> None:
+        """A handshake from any port, which only a dead link holds up."""
+        network, route = self.network, self.network.route_of(lane)
+        ways, port = (route, mirror(route)), network.random.randrange(1 << 16)
+        links = [link for way in ways for link in hashing.hashed_route(network, way, port)]
+        if network.wires["rate"][links].all():
+            self.after(network.wires["latency_s"][links].sum(), accepted)
 
     def route_of(self, lane: Lane, port: int) -> tuple[int, ...] | None:
         """Switches answer a few probes a second."""

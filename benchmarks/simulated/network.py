@@ -11,6 +11,7 @@ from random import Random
 
 import numpy as np
 
+from benchmarks.simulated import hashing
 from benchmarks.simulated.scene import Scene
 from timeweave.model.documents import require
 from timeweave.model.routes import Route
@@ -27,8 +28,9 @@ WIRE_FIELDS = (
     "head",
 )
 WIRE = np.dtype([(name, "f8") for name in WIRE_FIELDS])
-NO_NEWS, DATAGRAM_CAME, BELL_RANG, CONNECTED = range(4)
+NO_NEWS, DATAGRAM_CAME, BELL_RANG = range(3)
 LANE = struct.Struct(">II2xBx")  # as an agent's, with a route's end links for addresses
+CHOOSER = ctypes.CFUNCTYPE(None, ctypes.c_uint32, ctypes.c_uint32, ctypes.POINTER(ctypes.c_uint16))
 MOST_LINKS, MOST_HASHED_LINKS = 2**16 - 1, 16
 
 
@@ -64,10 +66,8 @@ class Network:
         at_host = topology.tail < hosts
         self.wires["room_bytes"] = np.where(at_host, HOST_QUEUE_BYTES, scene.queue_bytes)
         self.fabric = Fabric(topology, self.lane_of, MTU, sharers=hosts)
-        self.datagrams = scene.datagrams and topology.routing == "ecmp"
         self._describe_switches()
         self.hosts: list = []
-        self.connecting: dict[int, Callable[[], object]] = {}  # what to call, by pipe
         self.resends = 0  # frames, in the runs that have stopped
         native.pump_stop.errcheck = self._count_resends
         self._tail, self._head = topology.tail.tolist(), topology.head.tolist()
@@ -104,9 +104,9 @@ class Network:
         self._in_flight[name] = self._head[route[-1]], data
         self.native.sim_datagram(self._ways[route], len(data), name)
 
-    def connect(self, route: Route, back: Route = ()) -> int:
+    def connect(self, route: Route) -> int:
         """Begin a handshake. Returns the dialler's pipe."""
-        ways = self._way(route), self._way(back or mirror(route))
+        ways = self._way(route), self._way(mirror(route))
         return self.native.sim_connect(self._tail[route[0]], self._head[route[-1]], *ways)
 
     def at(self, time_s: float, action: Callable[[], object]) -> None:
@@ -121,9 +121,6 @@ class Network:
                 self.hosts[target].receive(data)
             elif news == BELL_RANG:
                 self.hosts[subject].answer_bell()
-            elif news == CONNECTED:
-                if connected := self.connecting.pop(subject, None):
-                    connected()
             elif events and events[0][0] <= until_s:
                 heapq.heappop(events)[2]()
             else:
@@ -144,7 +141,14 @@ class Network:
         arrays = topology.tail, topology.head, firsts, trunks
         self._switches = [np.ascontiguousarray(each, np.int32) for each in arrays]
         addresses = [each.ctypes.data for each in self._switches]
-        self.native.sim_switches(nodes, *addresses, self.seed * 65599, not self.ignores_ports)
+        self._chooser = CHOOSER(self._choose) if self.ignores_ports else None
+        self.native.sim_switches(nodes, *addresses, self.seed * 65599, self._chooser)
+
+    def _choose(self, port: int, entry: int, links: ctypes._Pointer) -> None:
+        """Where switches hash addresses alone, frames take the routes that small datagrams do."""
+        route = hashing.hashed_route(self, (port, entry) if port != entry else (port,), 0)
+        for place, link in enumerate((*route, -1)):
+            links[place] = link + 1
 
     def _way(self, route: Route) -> int:
         return self.native.sim_way(struct.pack(f"{len(route)}H", *route), len(route))

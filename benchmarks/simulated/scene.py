@@ -40,10 +40,9 @@ class Scene:
     sender: str = "timeweave"  # or a blind one; with experts, also "plain" all-to-alls
     group_hosts: int = 0  # with experts: so many hosts in a row are a group; 0 for all
     combine: bool = False  # with experts: in place of the dispatch
-    silent_switches: bool = False  # where they hash: so no connection is ever steered
-    known_routes: bool = False  # where they hash: every route's port was found beforehand
+    silent_switches: bool = False  # where they hash: so no route can be traced
+    known_routes: bool = False  # where they hash: every route was traced beforehand
     ignores_ports: bool = False  # where they hash: by addresses alone, as the agents know
-    datagrams: bool = False  # where they hash: frames travel as datagrams, and not by TCP
     # Agents' Python takes so many times what that clock shows. With 0 it is only counted.
     processor_factor: float | None = None
     processor_clock: Callable[[], float] = time.thread_time

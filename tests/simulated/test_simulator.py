@@ -80,7 +80,7 @@ def test_other_collectives_relays_groups_and_hashing_run(name):
 
 
 @pytest.mark.parametrize("silent", [False, True])
-def test_only_known_ports_steer_a_connection_where_switches_hash(silent):
+def test_only_known_ports_steer_datagrams_where_switches_hash(silent):
     """The plan leaves out a spine, which only a hash would cross."""
     spine = [k for k in range(len(RACKS.rate)) if "spine0" in RACKS.link_name(k)]
     workload = replace(WORKLOAD, topology=clusters.hashed(RACKS), avoid_links=tuple(spine))

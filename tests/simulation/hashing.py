@@ -1,11 +1,10 @@
 """Hosts on a fabric whose switches hash.
 
-`python -m tests.simulation.hashing blind 0.25` prints each step's ratio.
+`python -m tests.simulation.hashing hashed 0.25` prints each step's ratio.
 """
 
 from __future__ import annotations
 
-import errno
 from dataclasses import replace
 from functools import partial
 from random import Random
@@ -15,57 +14,32 @@ import numpy as np
 
 from benchmarks import clusters
 from tests.simulation.job import Controller, Job, Version
-from tests.simulation.network import Connection, Host, Network
-from timeweave.model.addresses import reverse
+from tests.simulation.network import Host, Network
 from timeweave.model.routes import Route
 from timeweave.model.workload import Workload
 from timeweave.plan.api import bound_s, plan
-from timeweave.protocol.send.fans import is_strand
 
 
-class SteeredHost(Host):
-    """Its connections take their routes, as once the port book is full. Its datagrams do not."""
-
-    def _paths(self, route: Route) -> list[Route]:
-        table = self.network.fabric.table
-        return list(table.paths(table.head[route[0]], table.tail[route[-1]])) if route[2:] else []
+class HashedHost(Host):
+    """Its datagrams take the routes that their ports hash to."""
 
     def any_route(self, route: Route, random: Random) -> Route:
-        paths = self._paths(route)
+        table = self.network.fabric.table
+        paths = route[2:] and list(table.paths(table.head[route[0]], table.tail[route[-1]]))
         return (route[0], *random.choice(paths), route[-1]) if paths else route
 
-    def datagram_route(self, lane: bytes) -> Route:
+    def hashed_route(self, lane: bytes, port: int) -> Route:
         route = self.network.route(lane)
-        return self.any_route(route, Random(repr((route[0], route[-1], lane[-1] % 16))))
+        return self.any_route(route, Random(repr((route[0], route[-1], port))))
 
+    def datagram_route(self, lane: bytes) -> Route:
+        return self.hashed_route(lane, lane[-1] % 16)
 
-class BlindHost(SteeredHost):
-    """Where switches are silent. A lane keeps its hash until the pump asks for another."""
-
-    def start(self) -> None:
-        self._ways: dict[bytes, list[Route]] = {}
-        super().start()
-
-    def blind_share(self, lanes, must_steer) -> float:
-        return 1.0
-
-    def dial(self, lane: bytes) -> None:
-        if lane not in self._ways or not is_strand(lane):
-            self._ways[lane] = self._draw(lane)
-        Connection(self, lane, *self._ways[lane])
-
-    def broken(self, handle: int, lane: bytes | None, cause: int) -> None:
-        if cause == errno.ECANCELED:
-            self._ways.pop(lane, None)
-        super().broken(handle, lane, cause)
-
-    def test_lane(self, lane: bytes, works) -> None:
-        there, back = self._draw(lane)
-        self.network.carry(there + back, 60, partial(self.post, works, self.node))
-
-    def _draw(self, lane: bytes) -> list[Route]:
-        named = self.network.route(lane)
-        return [self.any_route(way, self.network.random) for way in (named, reverse(named))]
+    def accepts(self, lane: bytes, accepted) -> None:
+        network, port = self.network, self.network.random.randrange(1 << 16)
+        lanes = lane, network.lane_back(network.route(lane))
+        links = [link for each in lanes for link in self.hashed_route(each, port)]
+        network.carry(links, 60, partial(self.post, accepted, self.node))
 
 
 def run(host_type, factor, steps, racks=4, servers=8, block=256 << 10, seed=1, healed=None):
@@ -105,7 +79,7 @@ def run(host_type, factor, steps, racks=4, servers=8, block=256 << 10, seed=1, h
     return np.array([step.duration_s for step in job.steps.values()]) / bounds_s
 
 
-KINDS = {"static": Host, "steered": SteeredHost, "blind": BlindHost}
+KINDS = {"static": Host, "hashed": HashedHost}
 
 
 @click.command()

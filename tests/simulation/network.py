@@ -15,7 +15,7 @@ from timeweave.model.topology import Topology
 from timeweave.protocol.datagrams import SAFE_BYTES, unseal
 from timeweave.protocol.fabric import TCP_IP_BYTES, Fabric
 from timeweave.protocol.node import Node, decode
-from timeweave.pump.pump import Pump
+from timeweave.pump.pump import Burst, Pump
 from timeweave.pump.tables import LANE_BYTES
 
 KEY, SEED = b"k" * 32, 7
@@ -23,6 +23,7 @@ MTU = 9000
 PACKET_BYTES = MTU - TCP_IP_BYTES
 WRITE_BYTES = 16 << 10  # small frames that wait together are written together, up to this
 SOCKET_BYTES = 16 << 10  # that wait to be sent, beyond what a link's latency holds
+IP_UDP_BYTES, BURST_BYTES, SOURCE_PORTS = 28, 65_000, 64
 STUCK_S = 10.0
 REDIAL_S = 0.05
 
@@ -65,6 +66,9 @@ class Network:
             self._lanes[route] = len(self.routes).to_bytes(LANE_BYTES, "little")
             self.routes.append(route)
         return self._lanes[route]
+
+    def lane_back(self, route: Route) -> bytes:
+        return self._lane_of(tuple(link ^ 1 for link in reversed(route)))
 
     def route(self, lane: bytes) -> Route:
         return self.routes[int.from_bytes(lane[:-1], "little")]  # the last byte is a stripe
@@ -275,6 +279,8 @@ class Host:
         self._life, self._pump_due_s = object(), inf
         self.pump = Pump(SEED, threads=0)
         self.network.pumps.append(self.pump)
+        if self.network.topology.routing == "ecmp":
+            self.pump.spray(self.incarnation, MTU - IP_UDP_BYTES, BURST_BYTES, SOURCE_PORTS)
         self.pump.advance(self.now())
         self.node = Node(self, self.name, self.incarnation, KEY, self.network.fabric)
 
@@ -354,6 +360,8 @@ class Host:
 
     def output(self, handle: int) -> None:
         """What waits leaves together, as it would in one `sendmsg`."""
+        while not handle and (burst := self.pump.pull_burst()):
+            self._spray(burst)
         if not (end := self.ends.get(handle)):
             return
         data = b""
@@ -365,6 +373,22 @@ class Host:
             end.out.write(data)
         if end.out.full:
             end.out.on_room = partial(self.post, partial(self.output, handle), self.node)
+
+    def _spray(self, burst: Burst) -> None:
+        network, size = self.network, burst.datagram_bytes
+        route = self.hashed_route(burst.lane, burst.port)
+        target = network.hosts[network.fabric.table.head[route[-1]]]
+        back = network.lane_back(network.route(burst.lane))
+
+        def arrive(data: bytes) -> None:
+            target.post(lambda: target.pump.push_burst(back, network.damage(data)), target.node)
+
+        for data in (burst.data[at : at + size] for at in range(0, len(burst.data), size)):
+            if network.random.random() >= network.loss:  # its own head stands for TCP's
+                network.carry(route, len(data) - 24, partial(arrive, data))
+
+    def hashed_route(self, lane: bytes, port: int) -> Route:
+        return self.network.route(lane)
 
     def datagram_route(self, lane: bytes) -> Route:
         return self.network.route(lane)
@@ -404,22 +428,11 @@ class Host:
     def follow(self, group: int, report) -> None:
         self.network.controller.follow(self, group, report)
 
-    def blind_share(self, lanes, must_steer) -> float:
-        return 0.0
-
-    def hold_routes(self, holds) -> None:
-        pass
+    def spare(self, lanes, links) -> None:
+        """No route is ever traced."""
 
     def ignores_ports(self, lane) -> bool:
         return False
-
-    def redial(self, lane) -> None:
-        """No switch hashes here, so no other port would do better."""
-
-    def test_lane(self, lane, works) -> None:
-        network, route = self.network, self.network.route(lane)
-        there_and_back = (*route, *(link ^ 1 for link in reversed(route)))
-        network.carry(there_and_back, 60, partial(self.post, works, self.node))
 
     def accepts(self, lane, accepted) -> None:
         Trial(self, lane, accepted)

@@ -5,21 +5,21 @@ from random import Random
 import pytest
 
 from benchmarks import clusters
-from tests.simulation.hashing import SteeredHost
+from tests.simulation.hashing import HashedHost
 from tests.simulation.network import Network
 from timeweave.protocol.liveness.contact import SEARCH_S
 
 TOPOLOGY = clusters.hashed(clusters.leaf_spine(racks=2, servers=3, spines=2)).slowed(2000)
 
 
-class IgnoredPorts(SteeredHost):
+class IgnoredPorts(HashedHost):
     def datagram_route(self, lane):
         route = self.network.route(lane)
         ends = self.network.hosts[0].incarnation, route[0], route[-1]
         return self.any_route(route, Random(repr(ends)))
 
 
-class HashedPorts(SteeredHost):
+class HashedPorts(HashedHost):
     def datagram_route(self, lane):
         route = self.network.route(lane)
         flow = self.network.hosts[0].incarnation, route[0], route[-1], lane[-1] % 16

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from benchmarks.clusters import leaf_spine, whole_cluster
-from tests.simulation.hashing import BlindHost
+from tests.simulation.hashing import HashedHost
 from tests.simulation.job import Controller, Job, Version
 from tests.simulation.network import Network
 from tests.simulation.test_promises import finish
@@ -16,7 +16,7 @@ TOPOLOGY = replace(leaf_spine(2, 2, 4, ranks=1), routing="ecmp")
 
 def test_after_one_members_loss_every_answer_leaves_from_several_ports():
     workload = whole_cluster(TOPOLOGY, "all-to-all", 4 * BLOCK * HOSTS)
-    network = Network(TOPOLOGY, 1, Controller(Version(plan(workload)[0], "planned")), BlindHost)
+    network = Network(TOPOLOGY, 1, Controller(Version(plan(workload)[0], "planned")), HashedHost)
     job = Job(network, 2, lambda _: BLOCK)
     job.lingers = True
     finish(job)

@@ -32,7 +32,7 @@ typedef struct {
 static inline uint32_t packets_in(const Item *item) { return (item->size + MSS - 1u) / MSS; }
 
 /* What `sim_run` returns for Python to handle: a subject, times 4, plus one of these. */
-enum { NO_NEWS, DATAGRAM_CAME, BELL_RANG, CONNECTED };
+enum { NO_NEWS, DATAGRAM_CAME, BELL_RANG };
 static inline int64_t news(int kind, uint32_t subject) { return (int64_t)subject << 2 | kind; }
 
 /* clock.c */

@@ -6,15 +6,17 @@ enum { FAR = UINT8_MAX };
 static const int32_t *tails, *heads, *firsts, *trunks; /* each node's links to switches are from its first to the next's */
 static uint8_t **distances;                            /* to each switch, once that has been asked for */
 static int node_count;
-static uint64_t salt, port_mask;
+static uint64_t salt;
+typedef void (*Chooser)(uint32_t port, uint32_t entry, uint16_t *links);
+static Chooser chooser; /* in place of the hash, if Python gives one */
 
 /* The arrays must last as long as the simulation. */
 API void sim_switches(int nodes, const int32_t *tail, const int32_t *head, const int32_t *first, const int32_t *trunk,
-                      uint64_t seed, int hashes_ports) {
+                      uint64_t seed, Chooser given) {
     while (node_count) free(distances[--node_count]);
     free(distances);
     distances = zeroed((size_t)(node_count = nodes) * sizeof *distances);
-    tails = tail, heads = head, firsts = first, trunks = trunk, salt = seed, port_mask = hashes_ports ? UINT64_MAX : 0;
+    tails = tail, heads = head, firsts = first, trunks = trunk, salt = seed, chooser = given;
 }
 
 static const uint8_t *distances_to(int goal) {
@@ -36,7 +38,8 @@ static uint64_t mix(uint64_t bits) {
 
 /* Lists the links from one host's port to another's entry, each plus one, and then a zero. False if there is no way. */
 API int sim_hashed_way(uint32_t port, uint32_t entry, uint32_t source_port, uint16_t *links) {
-    uint64_t flow = (uint64_t)port << 40 | (uint64_t)entry << 16 | (source_port & port_mask);
+    uint64_t flow = (uint64_t)port << 40 | (uint64_t)entry << 16 | source_port;
+    if (chooser) return chooser(port, entry, links), true;
     *links++ = (uint16_t)(port + 1);
     if (port != entry) {
         const uint8_t *far = distances_to(tails[entry]);

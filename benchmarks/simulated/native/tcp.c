@@ -350,8 +350,6 @@ void tcp_close(uint32_t pipe, int cause) {
     host_lose(pipe, cause), host_lose(pipe ^ 1, cause);
 }
 
-API void sim_close(uint32_t pipe) { tcp_close(pipe, ECONNRESET); }
-
 int64_t tcp_handle(const Item *item) {
     Pipe *pipe = &pipes[item->subject], *back = back_of(pipe);
     if (!pipe->open) return NO_NEWS;
@@ -366,7 +364,6 @@ int64_t tcp_handle(const Item *item) {
         back->established = true, back->backoff = 0;
         back->srtt_s = pipe->srtt_s = (float)(all.now_s - back->sent_s);
         transmit(back, 0);
-        if (!back->socket.handle) return news(CONNECTED, number_of(back));
     }
     return NO_NEWS;
 }

@@ -14,7 +14,6 @@ from timeweave.model.documents import first_repeat, require
 from timeweave.model.limits import MAX_RANKS_PER_HOST
 from timeweave.model.topology import Topology
 from timeweave.protocol.calls import RankCall
-from timeweave.protocol.send.fans import STRANDS
 from timeweave.protocol.send.wide import WIDE_ROUTES
 from timeweave.protocol.sums import FLOATS, OPS
 from timeweave.pump.library import native
@@ -25,7 +24,7 @@ MAX_REMEMBERED_CALLS, MAX_REMEMBERED_BYTES = 1024, 2 << 20
 MAX_NAME_LENGTH = 1000
 GROUP_ROOM_BYTES = 4 << 20  # beyond the headroom: groups are refused before other jobs' calls are
 # For each peer: two routes each way; and with their stand-ins while links are dead.
-LEAST_PEER_SOCKETS, MOST_PEER_SOCKETS = 2 * WIDE_ROUTES, 2 * WIDE_ROUTES * STRANDS
+LEAST_PEER_SOCKETS, MOST_PEER_SOCKETS = 2 * WIDE_ROUTES, 16 * WIDE_ROUTES
 _SUMMED = FLOATS | {dtype.name: dtype.itemsize for dtype in map(np.dtype, "bhiqBHIQ")}
 _NOTHING = memoryview(bytearray())
 _mappings = Quota(MAX_AGENT_SEGMENTS)

@@ -243,7 +243,6 @@ BUNDLE_RISE = 0.04  # in a round, of a slow bundle that has no queue; 0.1 oversh
 FIRST_BUNDLE_PROBE = 0.01  # that rise already presses it; a usual probe on top costs 4%
 HOLE_GAP_S, HOLE_LOSSES = 0.1, 5  # between a datagram's copies; a full queue loses fewer in a row
 NEW_HOLES, MOST_HOLES = 2, 16  # ways that are drawn in one such gap, and that are kept
-REDIAL_ROUNDS = 3  # a lane that is overdue for so many is surely dialled again, and seldom for one
 
 # A callback's work, in microseconds of an idle core (effort.py; benchmarks.callbacks checks them)
 TURN_US = 12_000.0  # with the piece that passes it and a look's own work, well under 50 ms

@@ -29,23 +29,11 @@ class World(Protocol):
     def datagrams(self, lanes: Sequence[Lane], data: bytes) -> None:
         """Send the same on each lane. Any may be lost, repeated or late."""
 
-    def blind_share(self, lanes: Sequence[Lane], spared: frozenset[int]) -> float:
-        """Of these lanes, if switches hash on them, the share that may not take their routes.
-
-        It seeks their ports if that is cheap, or if frames must keep off some `spared` links.
-        """
-
-    def hold_routes(self, holds: bool) -> None:
-        """Whether lanes must keep to their routes, or may take any that a hash allows."""
-
-    def redial(self, lane: Lane) -> None:
-        """A hint that a lane has stalled, so that another hash may serve it better."""
+    def spare(self, lanes: Sequence[Lane], links: frozenset[int]) -> None:
+        """Keep the pump's datagrams on these lanes off those links, as far as their routes show."""
 
     def ignores_ports(self, lane: Lane) -> bool:
         """Whether the switches hash all connections between its addresses alike."""
-
-    def test_lane(self, lane: Lane, works: Callable[[], None]) -> None:
-        """Connect a lane on which switches hash afresh, and call back if that succeeds."""
 
     def route_of(self, lane: Lane, port: int) -> tuple[int, ...] | None:
         """The links that datagrams from this source port take. Asking may begin a trace."""

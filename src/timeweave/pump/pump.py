@@ -312,23 +312,11 @@ class Net(_Handle):
         if not native.pump_net_sheaf(self.pump.address, self.address, number, like, packet_bytes):
             raise TimeweaveError("only long paths that go straight to one host can share a sheaf")
 
-    def rest_sheaves(self, rest: bool) -> None:
-        native.pump_net_rest_sheaves(self.pump.address, self.address, rest)
-
     def make_twins(self, numbers: Sequence[int]) -> None:
         """These paths have the same links. They will share their frames, by their delays."""
         packed = struct.pack(f"{len(numbers)}i", *numbers)
         if not native.pump_net_twins(self.pump.address, self.address, packed, len(numbers)):
             raise TimeweaveError("only distinct paths along the same links can be twins, and once")
-
-    def share_fan(self, number: int, like: int, first_stripe: int, leaf: int = 0) -> None:
-        """Two paths leave by the same connections while the net is blind. They may be one path."""
-        net = self.pump.address, self.address
-        if not native.pump_net_fan(*net, number, like, first_stripe, leaf):
-            raise TimeweaveError("only known paths can share a fan")
-
-    def set_blind(self, is_blind: bool) -> None:
-        native.pump_net_blind(self.pump.address, self.address, is_blind)
 
     def summary(self) -> tuple[np.ndarray, np.ndarray, Summary]:
         """Since the last call: a COUNT for each link that was crossed, and SAMPLEs of frames."""

@@ -102,7 +102,7 @@ class Bypasses:
                 routes = fabric.table.routes(self._paths.me, fabric.table.head[first[-1]])
                 alike = [each for each in routes if (each[0], each[-1]) == (first[0], first[-1])]
                 lane = fabric.describe(self._random.choice(alike or [first])).way
-                world.test_lane(lane, partial(self._restore, host))
+                world.accepts(lane, partial(self._restore, host))
             elif now > since_s + UNTESTED_S:
                 self._restore(host)
 

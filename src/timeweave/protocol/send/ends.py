@@ -6,11 +6,14 @@ sent round something, and keeps to that path.
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import Set
 from typing import TYPE_CHECKING
 
 from timeweave.protocol import tuning
+from timeweave.protocol.send import wide
 from timeweave.protocol.slices import Path
+from timeweave.pump.pump import Lane
 
 if TYPE_CHECKING:
     from timeweave.protocol.send.paths import Paths
@@ -24,11 +27,14 @@ class Ends:
         self._paths, self._table = paths, paths.fabric.table
         self._first: dict[int, Path] = {}  # by host: the path that made it known
         self._chosen: dict[int, list[Path]] = {}
+        self.hashed: dict[int, Lane] = {}  # by port: one lane from it that crosses a trunk
         self._barred = self._ports(paths.fabric.capped)
         self._trunks: dict[tuple[int, int], Path | None] = {}  # between two leaves
 
-    def consider(self, path: Path) -> None:
+    def consider(self, path: Path, lane: Lane) -> None:
         """Call this once a path with no relay has a number."""
+        if len(path) > 2:
+            self.hashed.setdefault(path[0], lane)
         if (host := self._table.head[path[-1]]) not in self._first:
             self._first[host] = path
             self._choose(host)
@@ -54,24 +60,26 @@ class Ends:
         if len(ports) > 1 or len(entries) > 1:
             self._paths.fabric.effort.spend(tuning.PRICED_LINK_US * 4 * len(ports) * len(entries))
             turn = (me + host) % len(entries)
-            chosen = self._nearest(ports, entries[turn:] + entries[:turn])
+            chosen = self._nearest(self._first[host], ports, entries[turn:] + entries[:turn])
         if chosen != self._chosen.get(host):
             self._chosen[host] = chosen
             numbers = [self._paths.number(path) for path in chosen]
             self._paths.net.set_ends(host, numbers, table.tail[entries[0]])
 
-    def _nearest(self, ports: list[int], entries: list[int]) -> list[Path]:
-        """Each port gets the entries that have been given least."""
+    def _nearest(self, first: Path, ports: list[int], entries: list[int]) -> list[Path]:
+        """As evenly as can be over the ports of both hosts. `first` has its number already."""
         routes = [route for a in ports for b in entries if (route := self._route(a, b))]
         fewest = min(map(len, routes), default=0)
-        routes = [route for route in routes if len(route) == fewest]
-        chosen, uses = [], dict.fromkeys(entries, 0)
-        for turn in range(max(ENTRIES_A_PORT, len(entries) // len(ports))):
-            for port in ports[turn % 2 :] + ports[: turn % 2]:
-                if own := [it for it in routes if it[0] == port and it not in chosen]:
-                    chosen.append(min(own, key=lambda route: uses[route[-1]]))
-                    uses[chosen[-1][-1]] += 1
-        return chosen[:MOST_ENDS]
+        left = {(route[0], route[-1]): route for route in routes if len(route) == fewest}
+        chosen = [first] if len(first) == fewest and left.pop((first[0], first[-1]), None) else []
+        # Among so many peers, each port has frames for some that can take any other's.
+        each = 1 if self._table.host_count > wide.WIDE_PEERS_IF_HASHED else ENTRIES_A_PORT
+        uses = Counter(link for route in chosen for link in (route[0], route[-1]))
+        while left and len(chosen) < min(each * max(len(ports), len(entries)), MOST_ENDS):
+            ends = min(left, key=lambda it: uses[it[0]] + uses[it[1]])
+            chosen.append(left.pop(ends))
+            uses.update(ends)
+        return chosen
 
     def _route(self, port: int, entry: int) -> Path | None:
         table, rate = self._table, self._paths.fabric.rate

@@ -13,7 +13,6 @@ from timeweave.protocol.fabric import Fabric, salted
 from timeweave.protocol.send.bonds import Bonds
 from timeweave.protocol.send.bypasses import Bypasses
 from timeweave.protocol.send.ends import Ends
-from timeweave.protocol.send.fans import Fans
 from timeweave.protocol.send.neighbours import Neighbours
 from timeweave.protocol.send.onward import with_onward_stripes
 from timeweave.protocol.send.sheaves import Sheaves
@@ -35,10 +34,7 @@ class Paths:
         self.net = Net(pump, self.link_count + hosts, hosts, tuning.POLICY)
         self.net.set_ports([head < hosts for head in fabric.table.head])
         self.suspects = Suspects(fabric, self.net.crossed_s)
-        self.can_spray = pump.sprays and not fabric.knows_routes
-        self.sprays, self.ends = self.net.spray(self.can_spray), Ends(self)
-        self.fans = Fans(self.net, fabric)
-        self.take_for_blind(not fabric.knows_routes)
+        self.sprays, self.ends = self.net.spray(not fabric.knows_routes), Ends(self)
         self.neighbours, self.bypasses = Neighbours(self), Bypasses(self)
         self.bonds = Bonds(self)
         self.sheaves = Sheaves(self.net, fabric)
@@ -46,16 +42,17 @@ class Paths:
         self.paths: list[Path] = []
         self.packed: list[bytes] = []  # as reports name them
         self.lanes: list[Lane] = []  # the first of each
-        self.strands: list[Lane] = []  # and what stands for that while they are blind
         self.round_trips_s: list[float] = []
         self._numbers: dict[tuple[Path, int, bool], int] = {}
         self._diverse: dict[int, np.ndarray] = {}  # the order of the shortest routes to a host
         self._first_diverse: dict[int, list[Path]] = {}  # which every new version asks for
 
-    def take_for_blind(self, bundled: bool, ports_count: bool = True) -> None:
-        """As the coordinator does. Frames then leave by their paths' fans, if that can help."""
-        self.bundled = bundled
-        self.net.set_blind(bundled and ports_count and not self.sprays)
+    def open(self, number: int) -> None:
+        """Connect a path, or try a way along it, ahead of its first frame."""
+        if self.sprays:
+            self.net.greet(number)
+        else:
+            self.net.pump.open(self.lanes[number])
 
     def number(self, path: Path, stripe: int = 0, throughout: bool = False) -> int:
         """Each stripe of a path has a connection of its own, named by its lane's last byte.
@@ -83,12 +80,12 @@ class Paths:
             self.paths.append(path)
             self.packed.append(np.array(path, self.link_type).tobytes())
             self.lanes.append(way[:LANE_BYTES])
-            self.strands.append(self.fans.add(number, path, self.lanes[-1]))
             self.round_trips_s.append(round_trip_s)
-            self.sheaves.add(number, path)
-            self.bonds.consider(path)
-            if self.can_spray and not relays:
-                self.ends.consider(path)
+            if not self.sprays:
+                self.sheaves.add(number, path)
+                self.bonds.consider(path)
+            elif not relays:
+                self.ends.consider(path, self.lanes[-1])
         return number
 
     def drop_lanes(self, links: set[int]) -> None:

@@ -9,21 +9,15 @@ from timeweave.pump.pump import Net
 
 
 class Sheaves:
-    """Where a hash chooses the links, all paths between the same two ports share one."""
-
     def __init__(self, net: Net, fabric: Fabric) -> None:
         self._net, self._fabric = net, fabric
         self._long = frozenset(long_links(fabric.topology).nonzero()[0].tolist())
         self._firsts: dict[Path, int] = {}
-
-    @property
-    def are_used(self) -> bool:
-        return bool(self._firsts)
 
     def add(self, number: int, path: Path) -> None:
         """Call this once a path has a number. A relayed one must keep within its credit instead."""
         fabric = self._fabric
         if self._long.isdisjoint(path) or fabric.describe(path).relays:
             return
-        like = self._firsts.setdefault(fabric.sure_links(path), number)
+        like = self._firsts.setdefault(path, number)
         self._net.share_sheaf(number, like, fabric.mtu - TCP_IP_BYTES)

@@ -140,8 +140,8 @@ static Ends *ends_for(const Net *net, const Path *path) {
     return NULL;
 }
 
-Connection *channel_for(Pump *pump, const Net *net, const Path *path) {
-    Ends *ends = ends_for(net, path);
+Connection *channel_for(Pump *pump, const Net *net, const Path *path, bool keeps_ports) {
+    Ends *ends = keeps_ports ? NULL : ends_for(net, path);
     Connection *connection = ends ? connection_of(pump, ends->handle) : NULL;
     if (connection) return connection;
     uint8_t name[NAME_BYTES] = {0};
@@ -157,7 +157,7 @@ Connection *channel_for(Pump *pump, const Net *net, const Path *path) {
 
 void pump_greet(Pump *pump, Net *net, int number) {
     lock(pump);
-    Channel *channel = net->sprays && number >= 0 && number < net->path_count ? channel_for(pump, net, net->paths[number])->channel : NULL;
+    Channel *channel = net->sprays && number >= 0 && number < net->path_count ? channel_for(pump, net, net->paths[number], false)->channel : NULL;
     if (channel && !channel->heard_s) ways_scout(pump, channel, 1);
     unlock_and_wake(pump);
 }

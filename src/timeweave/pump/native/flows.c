@@ -94,7 +94,7 @@ static void look_ahead(Pump *pump, Run *run) {
     for (; run->scouted_count < run->program->send_count; run->scouted_count++) {
         const Task *task = &run->tasks[run->scouted_count];
         if (row_of(task)->due_s > reached) return;
-        if (!task->attempts) ways_look_ahead(pump, channel_for(pump, run->net, run->net->paths[task->own])->channel, flow, clock_s(pump));
+        if (!task->attempts) ways_look_ahead(pump, channel_for(pump, run->net, run->net->paths[task->own], false)->channel, flow, clock_s(pump));
     }
 }
 

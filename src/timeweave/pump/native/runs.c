@@ -105,8 +105,7 @@ double run_release(Pump *pump, Run *run, double now_s) {
         if (!--task->waits) act(pump, task);
     }
     next_s = fmin(next_s, tie_look(pump, run, now_s));
-    next_s = fmin(next_s, send_look(pump, run, now_s));
-    return fmin(next_s, fan_look(pump, run, now_s));
+    return fmin(next_s, send_look(pump, run, now_s));
 }
 
 void run_leave(Pump *pump, Run *run) {

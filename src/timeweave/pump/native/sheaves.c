@@ -17,7 +17,7 @@
 
 #include <errno.h>
 
-enum { FIRST_STRAND = 128, MOST_STRANDS = 256 - FIRST_STRAND }; /* as a lane's last byte, above a fan's */
+enum { FIRST_STRAND = 64, MOST_STRANDS = 128 }; /* as a lane's last byte, above the stripes */
 
 #define STRAND_BYTES 200e3 /* in flight on each; half as much gains nothing */
 #define SPARE_STRANDS 6    /* so that a hash leaves some on each link */
@@ -78,10 +78,11 @@ int pump_net_sheaf(Pump *pump, Net *net, int number, int like, int packet_bytes)
     return fit;
 }
 
-void pump_net_rest_sheaves(Pump *pump, Net *net, int rest) {
-    lock(pump);
-    net->sheaves_rest = rest;
-    unlock(pump);
+void sheaf_answer(Pump *pump, Connection *from) {
+    if (from->dead) return;
+    frame_seal(pump, (Header){.kind = PONG}, connection_append(pump, from, sizeof(Header)));
+    list_remove(&from->lazy);
+    connection_review(pump, from);
 }
 
 void sheaves_free(Net *net) {
@@ -192,7 +193,7 @@ static double note_due(Sheaf *sheaf, const Task *task, double now_s) {
 bool sheaf_takes(Pump *pump, Task *task) {
     Net *net = task->run->net;
     Sheaf *sheaf = net->paths[task->own]->sheaf;
-    if (!sheaf || net->sheaves_rest || task->tied || task->run->start.flags & (TINY | LAZY)) return false;
+    if (!sheaf || task->tied || task->run->start.flags & (TINY | LAZY)) return false;
     double now_s = clock_s(pump);
     if (sheaf->asked_s <= sheaf->heard_s) sheaf->asked_s = now_s;
     task->gap_s = task->stage == WAITING ? (float)note_due(sheaf, task, now_s) : 0;

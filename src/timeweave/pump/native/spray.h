@@ -16,20 +16,20 @@
 
 /* A flow aims at a queue, its *target*: the lesser of these shares, and the hosts' noise. */
 #define QUEUE_SHARE 0.25 /* of a full queue: links stay busy, and bursts still fit */
-#define STEP_SHARE 0.05  /* of the step, which ends about so much late */
+#define STEP_SHARE 0.04  /* of the step, which ends about so much late */
 #define FULL_QUEUE_BYTES 1048576.0 /* a usual switch's */
 #define LEAST_NOISE_S 50e-6        /* by which interrupts are put off, even on an idle host */
 #define MOST_NOISE_S 0.003         /* longer delays are queues */
 
-#define GROWTH 0.14        /* of a window, in a round trip that is all queue and that finds none */
-#define LOSS_CUT 0.9      /* of the bytes of a unit that is overdue */
+#define GROWTH 0.11        /* of a window, in a round trip that is all queue and that finds none */
+#define LOSS_CUT 0.8      /* of the bytes of a unit that is overdue */
 #define LEAST_WINDOW 0.03 /* of what the timetable needs */
 #define LEAST_OPENING 0.4 /* of that, however small the last step's window became */
 #define MOST_OPENING 1.25  /* and however large, as when the others had ended */
-#define FILLED 0.5       /* of a window, which must be in flight for it to grow */
+#define FILLED 0.63       /* of a window, which must be in flight for it to grow */
 #define CATCH_UP 2.7      /* windows in a round trip, at most, so that a window is no burst */
 #define AHEAD 1.25        /* windows of frames are built, so that threads can work while others send */
-#define LAG_GAIN 1.6      /* targets, for each round trip by which a host lags behind its group */
+#define LAG_GAIN 1.5      /* targets, for each round trip by which a host lags behind its group */
 #define LAG_BIAS 0.1      /* round trips by which heads are out of date */
 #define OTHERS 10.0       /* units in the running mean of how far the group has got */
 #define LEAST_TARGET 0.15 /* of the usual one, for a host that leads */
@@ -38,7 +38,7 @@
 #define UNIT_S 300e-6     /* on its links. Longer units cost less processor, and balance links worse */
 #define WINDOW_UNITS 4.0  /* at the least, or a window would be all or nothing */
 #define PATIENCE 1.8      /* mean deviations of a round trip, until a unit is overdue */
-#define HEDGE 1.7         /* and targets */
+#define HEDGE 2.0         /* and targets */
 #define BACK_OFF 1.5      /* of that time, with each further try */
 #define DEFERRAL 50.0     /* targets for which an overdue unit waits behind new ones: it may only be late */
 
@@ -47,19 +47,19 @@
 #define MOVING 3.0        /* how readily a way gives place to a quicker one */
 #define JUMPING 1.0       /* and to a far quicker one */
 #define SURE_NOISES 1.0   /* by which a way must be quicker than another */
-#define LOOK_AHEAD 0.8    /* round trips, by which scouts go before a frame to a host that has lately had none */
+#define LOOK_AHEAD 0.65    /* round trips, by which scouts go before a frame to a host that has lately had none */
 #define FRESH_TRIPS 2.0   /* for which what a way has met still holds */
 #define BUSY_TRIPS 4.0    /* a way that rests for longer gets no scouts beside its units */
 #define CHALLENGERS 1.0   /* new ways that those scouts try, beside the last frame's */
-#define AHEAD_SCOUTING 4.0 /* the chance of that, over the share of its target that the rack's queue is */
-#define AHEAD_MOVING 0.17  /* the chance that a frame takes one, for each round trip that it would gain */
+#define AHEAD_SCOUTING 5.5 /* the chance of that, over the share of its target that the rack's queue is */
+#define AHEAD_MOVING 0.14  /* the chance that a frame takes one, for each round trip that it would gain */
 #define LOST_AHEAD 1.0    /* of its wait, the queue that a scout is taken to have met if it has not come back */
-#define AHEAD_JUMPING 0.5 /* and for one that is far quicker */
-#define DELAY_TARGETS 12.0 /* a longer round trip makes a window no slower to move */
-#define LEAST_CHANGE 1.8  /* times its growth, by which a window shrinks at most */
+#define AHEAD_JUMPING 0.7 /* and for one that is far quicker */
+#define DELAY_TARGETS 16.0 /* a longer round trip makes a window no slower to move */
+#define LEAST_CHANGE 2.2  /* times its growth, by which a window shrinks at most */
 #define SCOUTED_BYTES 100e3 /* that may follow one scout */
 #define LOSS_QUEUES 3.0   /* targets of queue, for which a loss counts in its rack's mean */
-#define CLONING 0.35       /* the chance that a unit with no idle way copies a good one, and draws no new one */
+#define CLONING 0.3       /* the chance that a unit with no idle way copies a good one, and draws no new one */
 
 #define SILENT_SCOUTS 4.0  /* in each volley at a host that answers nothing */
 #define SILENT_SHARE 0.25  /* of its silence, between volleys */

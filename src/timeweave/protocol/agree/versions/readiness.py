@@ -78,13 +78,12 @@ class Readiness:
         # Each host begins at another peer, or all would dial the same one at once.
         first = len(numbers) * self._context.roster.me // len(self._context.roster.hosts)
         for count, number in enumerate(dict.fromkeys(numbers[first:] + numbers[:first]), 1):
-            paths = sender.paths
-            site.world.pump.open((paths.strands if paths.bundled else paths.lanes)[number])
+            sender.paths.open(number)
             if not count % LANES_A_TURN:
                 yield True
         yield True  # for the last handshakes
         # Dealing needs these as soon as a link slows.
-        peers = np.unique(part.sends.rows["peer"]).tolist()
+        peers = [] if sender.paths.sprays else np.unique(part.sends.rows["peer"]).tolist()
         while peers and take_turn():
             while peers and not choices.fabric.effort.used_up:
                 choices.routes(peers.pop(), 1, frozenset())

@@ -14,13 +14,12 @@ RACKS = clusters.hashed(clusters.leaf_spine(racks=4, servers=4, spines=2))
 
 
 @pytest.mark.parametrize("factor", [0.25, 0])
-def test_steps_beside_a_bad_uplink_are_near_the_bound_and_dial_little(factor):
+def test_steps_beside_a_bad_uplink_are_near_the_bound_and_dial_nothing(factor):
     """Even shares would take 3.25 times the bound over the slow link, and for ever over the cut."""
     job = clusters.whole_cluster(RACKS, "all-to-all", 48 << 20)
     result = simulate(Scene(job, 6, last_uplinks(RACKS, factor, 1, 1, None)))
-    first, settled = result.steps[0], result.steps[-3:]
-    assert result.ok and median(step.ratio for step in settled) < 1.1
-    assert median(step.connections for step in settled) < first.connections / 4
+    assert result.ok and median(step.ratio for step in result.steps[-3:]) < 1.1
+    assert not any(step.connections for step in result.steps)
 
 
 def test_routes_are_needed_only_to_spare_a_part_of_a_bundle():
