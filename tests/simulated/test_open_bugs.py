@@ -44,7 +44,6 @@ def test_steps_settle_beside_a_slow_uplink_where_switches_ignore_ports():
         require_within(WORST, steps[ADAPTED:])
 
 
-@still_open("some settled steps are far slower than the rest", "times the bound")
 def test_steps_settle_beside_a_slow_uplink_with_no_route_known():
     for steps in runs(beside_a_slow_uplink(silent_switches=True)):
         require_within(WORST, steps[ADAPTED:])
@@ -69,7 +68,6 @@ def test_an_uplink_at_a_tenth_between_two_leaves_is_rated_so():
         require(rated and all(0.05 < each < 0.2 for each in rated), f"it was rated at {rated}")
 
 
-@still_open("an agent's delay passes for a queue", "^rated slow")
 def test_agents_that_are_short_of_processor_time_get_no_healthy_link_rated_slow():
     topology = clusters.hashed(clusters.leaf_spine(racks=4, servers=2, spines=2))
     job = clusters.whole_cluster(topology, "all-to-all", 4 << 20)
@@ -86,7 +84,6 @@ def require_first_call(processor_factor):
         require(not steps[0].error, f"the call failed: {steps[0].error}")
 
 
-@still_open("a root that falls behind takes itself for cut off", "^the call failed")
 def test_a_first_call_finishes_though_its_agents_are_short_of_processor_time(monkeypatch):
     """At the default timeout. With the simulator's ample one, this call finishes."""
     monkeypatch.setattr("benchmarks.simulated.run.AMPLE_S", 30.0)

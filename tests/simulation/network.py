@@ -431,6 +431,9 @@ class Host:
     def spare(self, lanes, links) -> None:
         """No route is ever traced."""
 
+    def route_of(self, lane, port) -> None:
+        return None
+
     def ignores_ports(self, lane) -> bool:
         return False
 

@@ -71,7 +71,9 @@ class Ends:
         routes = [route for a in ports for b in entries if (route := self._route(a, b))]
         fewest = min(map(len, routes), default=0)
         left = {(route[0], route[-1]): route for route in routes if len(route) == fewest}
-        chosen = [first] if len(first) == fewest and left.pop((first[0], first[-1]), None) else []
+        is_near = len(first) == fewest and (first[0], first[-1]) in left
+        chosen = [first] * is_near
+        left.pop((first[0], first[-1]), None)
         # Among so many peers, each port has frames for some that can take any other's.
         each = 1 if self._table.host_count > wide.WIDE_PEERS_IF_HASHED else ENTRIES_A_PORT
         uses = Counter(link for route in chosen for link in (route[0], route[-1]))

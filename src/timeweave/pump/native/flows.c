@@ -52,6 +52,7 @@ static void begin(Pump *pump, Run *run) {
     flow->queue_s = fmin(QUEUE_SHARE * FULL_QUEUE_BYTES * busy_s / bytes, STEP_SHARE * flow->span_s);
     flow->trip_s = 2 * latencies / bytes + 3 * spray->noise_s + flow->queue_s + 4 * spray->given.datagram_bytes * busy_s / bytes;
     double usual_bytes = fmin(bytes * run->coding.ratio * flow->trip_s / flow->span_s, bytes) + spray->given.datagram_bytes;
+    flow->usual_bytes = usual_bytes * flow->span_s;
     flow->least_bytes = fmax(LEAST_WINDOW * usual_bytes, spray->given.datagram_bytes);
     flow->window_bytes = is_new ? usual_bytes : within(flow->window_bytes, LEAST_OPENING * usual_bytes, MOST_OPENING * usual_bytes);
 }
@@ -126,14 +127,21 @@ void flows_hear(Spray *spray, const Head *head, double now_s) {
     }
 }
 
-void flow_lost(Flow *flow, int bytes) { flow->window_bytes = fmax(flow->window_bytes - LOSS_CUT * bytes, flow->least_bytes); }
+/* Without this, nothing would keep one of a link's flows from losing all of its window to others, or to TCP. */
+static double boldness(const Flow *flow) {
+    return flow->run ? pow(within(flow->usual_bytes * flow->run->start.speed / flow->window_bytes, LEAST_NEED, MOST_NEED), FAIRNESS) : 1;
+}
+
+void flow_lost(Flow *flow, int bytes) {
+    flow->window_bytes = fmax(flow->window_bytes - LOSS_CUT * bytes / boldness(flow), flow->least_bytes);
+}
 
 void flow_answered(Spray *spray, Flow *flow, const Channel *channel, int bytes, Delay delay) {
     if (flow == &spray->prompt) return;
     if (!flow->trip_s) flow->trip_s = delay.trip_s + spray->noise_s;
     double usual_s = delay_target_s(spray, channel, flow);
     double lag = flow->lag_s ? flow->lag * flow->span_s / flow->trip_s + LAG_BIAS : 0;
-    double target_s = usual_s * within(1 + LAG_GAIN * lag, LEAST_TARGET, MOST_TARGET);
+    double target_s = usual_s * boldness(flow) * within(1 + LAG_GAIN * lag, LEAST_TARGET, MOST_TARGET);
     double change = GROWTH * within((target_s - fmax(delay.queue_s, 0)) / fmin(flow->trip_s, DELAY_TARGETS * usual_s), -LEAST_CHANGE, 1);
     if (change < 0 || flow->flying_bytes > FILLED * flow->window_bytes)
         flow->window_bytes = fmax(flow->window_bytes + change * bytes, flow->least_bytes);

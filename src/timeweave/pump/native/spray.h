@@ -29,6 +29,9 @@
 #define FILLED 0.63       /* of a window, which must be in flight for it to grow */
 #define CATCH_UP 2.7      /* windows in a round trip, at most, so that a window is no burst */
 #define AHEAD 1.25        /* windows of frames are built, so that threads can work while others send */
+#define FAIRNESS 0.5      /* the power of its need by which a flow's target rises, so that windows follow timetables */
+#define LEAST_NEED 0.5    /* its need is what its timetable asks for, over its window */
+#define MOST_NEED 16.0
 #define LAG_GAIN 1.5      /* targets, for each round trip by which a host lags behind its group */
 #define LAG_BIAS 0.1      /* round trips by which heads are out of date */
 #define OTHERS 10.0       /* units in the running mean of how far the group has got */
@@ -39,7 +42,7 @@
 #define WINDOW_UNITS 4.0  /* at the least, or a window would be all or nothing */
 #define PATIENCE 1.8      /* mean deviations of a round trip, until a unit is overdue */
 #define HEDGE 2.0         /* and targets */
-#define BACK_OFF 1.5      /* of that time, with each further try */
+#define BACK_OFF 1.5      /* times its channel's latest round trip, at the least, once it has been overdue twice */
 #define DEFERRAL 50.0     /* targets for which an overdue unit waits behind new ones: it may only be late */
 
 #define SCOUTING 0.25      /* scouts for each unit that meets its target, and a tenth of that with no queue */
@@ -55,7 +58,7 @@
 #define AHEAD_MOVING 0.14  /* the chance that a frame takes one, for each round trip that it would gain */
 #define LOST_AHEAD 1.0    /* of its wait, the queue that a scout is taken to have met if it has not come back */
 #define AHEAD_JUMPING 0.7 /* and for one that is far quicker */
-#define DELAY_TARGETS 16.0 /* a longer round trip makes a window no slower to move */
+#define DELAY_TARGETS 3.0 /* a longer round trip makes a window no slower to move */
 #define LEAST_CHANGE 2.2  /* times its growth, by which a window shrinks at most */
 #define SCOUTED_BYTES 100e3 /* that may follow one scout */
 #define LOSS_QUEUES 3.0   /* targets of queue, for which a loss counts in its rack's mean */
@@ -163,6 +166,7 @@ struct Flow {
     int users;      /* runs and messages */
     uint16_t step;  /* as heads name it */
     double window_bytes, least_bytes, flying_bytes;
+    double usual_bytes;  /* the window that its timetable needs, at one timetable a second */
     double queued_bytes; /* of frames that have passed the line, and have yet to leave */
     double queue_s;      /* its target, less the noise; 0 if each channel has its own */
     double trip_s, span_s;

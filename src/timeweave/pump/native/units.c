@@ -4,7 +4,6 @@
 #include "spray.h"
 
 enum { MOST_REPLIES = 1 << 16, SILENT_TRIES = 2 };
-static const double MOST_BACK_OFF_S = 1.0;
 
 Burst *spray_reply(Spray *spray) {
     if (spray->reply_count == MOST_REPLIES) return NULL;
@@ -130,7 +129,7 @@ static double patience_s(Spray *spray, const Unit *unit) {
     Channel *channel = unit->message->channel;
     double first_s = delay_patience_s(spray, channel, unit->message->flow);
     if (unit->tries < 2) return first_s;
-    return fmax(fmin(first_s * pow(BACK_OFF, unit->tries - 1), fmax(MOST_BACK_OFF_S, first_s)), BACK_OFF * channel->trip_s);
+    return fmax(first_s, BACK_OFF * channel->trip_s);
 }
 
 static void launch(Pump *pump, Unit *unit, Burst *burst, double now_s) {
