@@ -65,7 +65,6 @@ def tiers(job: Workload) -> Iterator[np.ndarray]:
     """Racks, then pods and so on: what stays joined without the switches above each height.
 
     Switches of one height that are cabled to each other, as in a dragonfly, make a tier too.
-    Their full meshes, such as a dragonfly's cabinets, make one before that.
     """
     topology, usable = job.topology, job.rate > 0
     tail, head = topology.tail[usable], topology.head[usable]
@@ -77,23 +76,5 @@ def tiers(job: Workload) -> Iterator[np.ndarray]:
             break
         height[above] = step + 1
     reach = height[topology.tail] + height[topology.head]
-    is_level = usable & (reach > 0) & (height[topology.tail] == height[topology.head])
     for limit in np.unique(reach[usable & (reach > 0)]):
-        below = usable & (reach > 0) & (reach < limit)
-        if (level := is_level & (reach == limit)).any():
-            meshes = label_islands(job, below | _in_meshes(job, level))
-            counts = (label_islands(job, it).max() for it in (below | level, below))
-            if next(counts) < meshes.max() < next(counts):
-                yield meshes
         yield label_islands(job, usable & (reach > 0) & (reach <= limit))
-
-
-def _in_meshes(job: Workload, links: np.ndarray) -> np.ndarray:
-    """Those of the links whose ends have about as many neighbours in common as any of theirs do."""
-    topology, found = job.topology, np.zeros_like(links)
-    tail, head = topology.tail[links], topology.head[links]
-    joined = csr_array((np.ones(len(tail)), (tail, head)), (len(topology.names),) * 2).sign()
-    common, most = np.ravel((joined @ joined)[tail, head]), np.zeros(len(topology.names))
-    np.maximum.at(most, tail, common)
-    found[links] = 2 * common > np.maximum(most[tail], most[head])
-    return found
