@@ -1,6 +1,7 @@
 """Whole jobs on irregular clusters: twins, many ports, any number of cores, and slow methods."""
 
 import json
+import time
 from dataclasses import replace
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from tests.graphs import COLLECTIVES
 from tests.plan.test_joint import PODS, call
 from tests.plan.test_search import ring
 from tests.verify.test_joint_bound import mix_of
+from timeweave import parallel
 from timeweave.cli import main
 from timeweave.errors import InputError, InvalidSchedule
 from timeweave.model import container
@@ -24,7 +26,7 @@ from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.twins import twins_of
 from timeweave.model.workload import Workload
 from timeweave.model.workload_file import load_calls
-from timeweave.plan.forest import planner, tuning
+from timeweave.plan.forest import closing, planner, tuning
 from timeweave.plan.forest.whole import plan_whole
 from timeweave.plan.mix.planner import plan_mix
 from timeweave.plan.options import Options
@@ -60,6 +62,30 @@ def test_lanes_give_the_same_plan_on_any_number_of_cores(tmp_path, monkeypatch):
         plan, verdict = plan_mix(mix)
         files.add(encode_mix(plan))
     assert len(files) == 1 and verdict.ratio < 1.02
+
+
+def test_forks_give_the_same_file_and_find_the_same_damage(tmp_path, monkeypatch):
+    monkeypatch.setattr(parallel, "FORKED_FROM_ITEMS", 3)
+    monkeypatch.setattr(parallel, "cores", lambda: 2)
+    plan, verdict = plan_mix(messy(tmp_path, "units-64-1"), Options(deadline=-np.inf))
+    assert encode_mix(plan, may_fork=True) == encode_mix(plan)
+    assert verify_mix(plan, may_fork=True) == verdict
+    schedules, number = list(plan.schedules), len(plan.schedules) // 2
+    schedules[number] = replace(schedules[number], chunk_bytes=schedules[number].chunk_bytes + 1)
+    with pytest.raises(InvalidSchedule, match=plan.mix.calls[number].name):
+        verify_mix(replace(plan, schedules=tuple(schedules)), may_fork=True)
+
+
+def test_a_search_leaves_the_time_that_its_rehearsal_took(tmp_path, monkeypatch):
+    def planned(call_s):
+        monkeypatch.setattr(closing.Closing, "_close", lambda *_: (call_s, call_s))
+        options = Options(deadline=time.monotonic() + 600)
+        return plan_mix(mix, options)[1].finish_s, options.cut_short.is_set()
+
+    monkeypatch.setattr(tuning, "HURRIED_WORK", 0)
+    mix = messy(tmp_path, "zones-256-1-new")
+    (slow_s, was_cut_short), (quick_s, was_not) = planned(60.0), planned(0.0)
+    assert was_cut_short and not was_not and quick_s < slow_s
 
 
 def test_every_kind_of_move_keeps_a_plan_valid(monkeypatch):

@@ -35,6 +35,7 @@ class Options:
     # repeat although messages have a cost, which then counts only in total.
     streamed: bool = False
     thrifty: bool = False  # others share its links, so trees spare them at some cost in time alone
+    mends: bool = False  # groups wait for it, so it makes one short search from their running trees
     may_fork: bool = False  # as in `each_of`
     cut_short: Event = field(default_factory=Event)  # set once a stage has stopped for lack of time
 

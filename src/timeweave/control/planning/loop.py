@@ -8,6 +8,7 @@ import logging
 import time
 from collections.abc import Awaitable, Iterable
 from functools import partial
+from weakref import WeakSet
 
 from msgspec.structs import replace
 
@@ -70,6 +71,7 @@ class Planning:
         self._tasks: dict[Solving, asyncio.Task[None]] = {}
         self._poked = asyncio.Event()
         self._looked_s = 0.0
+        self._mended: WeakSet[Need] = WeakSet()  # whose latest flow was a quick repair
         # The topology that the idle workers have read. A small one is not worth it at a start.
         self._prepared = cluster.text if len(cluster.text) < LARGE_TOPOLOGY_BYTES else b""
 
@@ -180,7 +182,9 @@ class Planning:
 
     def _batch(self, solve: Solving) -> Batch:
         job = list(self.assignments.active[solve.need.job].needs.values())
-        if solve.priority is Priority.SECOND_LOOK:  # at the whole flow, as far as it has settled
+        # A second look is at the whole flow, as far as that has settled. But one that only follows
+        # a repair leaves alone the groups that the fault has not touched.
+        if solve.priority is Priority.SECOND_LOOK and not self._mended.issuperset(solve.batch):
             settled = (it for it in job if it.priority is None and not it.pinned)
             solve.batch = {it: it.problem for it in batch_of(solve.need, (*solve.batch, *settled))}
         starts = {
@@ -188,7 +192,9 @@ class Planning:
         }
         offers = {need: self.assignments.rooms_for(need) for need in solve.batch}
         rooms = {need: offer.safe if offer else () for need, offer in offers.items()}
-        return Batch(self._cluster, self.assignments.joint_bases(list(starts)), starts, rooms, job)
+        batch = Batch(self._cluster, self.assignments.joint_bases(list(starts)), starts, rooms, job)
+        (self._mended.update if batch.mends else self._mended.difference_update)(batch.needs)
+        return batch
 
     async def _solve_together(self, solve: Solving, batch: Batch) -> None:
         """What one flow cannot serve, or fails twice to, is solved alone."""

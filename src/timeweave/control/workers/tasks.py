@@ -56,6 +56,7 @@ class Together(msgspec.Struct, tag=True):
     budget_s: float  # with none, the schedules are fallbacks
     second_look: bool  # a call whose schedule would hardly change keeps the one that it has
     shunned: tuple[int, ...] = ()  # hosts that relay for no group that they are outside
+    mends: bool = False  # every call's schedule crosses a dead link
 
 
 class Vet(msgspec.Struct, tag=True):

@@ -22,7 +22,7 @@ from timeweave.plan.options import Options
 
 
 def solve_together(task: tasks.Together) -> tasks.Drafts:
-    options = Options(deadline=time.monotonic() + task.budget_s, streamed=True)
+    options = Options(deadline=time.monotonic() + task.budget_s, streamed=True, mends=task.mends)
     first = task.calls[0]
     shared = shared_by(task.topology, task.slowdown, task.basis, first)
     calls = {number: _call(call, shared) for number, call in enumerate(task.calls)}
@@ -38,7 +38,8 @@ def solve_together(task: tasks.Together) -> tasks.Drafts:
         stays = task.second_look and _is_like(calls[moving[place]].previous, schedule)
         labelled = replace(_in_cluster(schedule, asked), fallback=fallback)
         files[moving[place]] = b"" if stays else encode_schedule(labelled)
-    return tasks.Drafts(files, ratio, rough=cut_short and ratio > ROUGH_RATIO)
+    rough = (cut_short and ratio > ROUGH_RATIO) or (task.mends and ratio > FALLBACK_RATIO)
+    return tasks.Drafts(files, ratio, rough)
 
 
 def shared_by(topology: bytes, slowdown: float, basis: Basis, call: tasks.Call) -> Workload:

@@ -31,6 +31,7 @@ class Descent:
         self._began_s = time.monotonic()
         self._budget = float(np.clip(tuning.WORK_A_SEND * search.least_sends, *tuning.MOST_WORK))
         self._budget *= 1 if search.shape.is_free else tuning.SHALLOW_WORK
+        self._budget = min(self._budget, tuning.MENDING_WORK if search.options.mends else np.inf)
         self._round_work, self._most_work = 0, self._budget
         self._closing = Closing(search)
         self.best, self.time_s, self.finish_s = search.strands, np.inf, np.inf
@@ -121,6 +122,8 @@ class Descent:
         if soft_price.any():
             self._proof.try_prices(soft_price, enough_s, steps)
             self._proof.try_prices(search.mean_price, enough_s)
+            if search.shape.is_free and self._proof.bound_s < enough_s:
+                self._proof.try_classes(soft_price, enough_s)
 
     def _step(self, sharpness: float) -> None:
         search = self._search

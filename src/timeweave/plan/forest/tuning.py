@@ -8,6 +8,7 @@ SMALL_SENDS = 20_000  # a job that needs no more is searched in under a second
 WORK_A_SEND, MOST_WORK = 1500, (60_000_000, 400_000_000)  # of a round; none goes beyond the last
 HURRIED_WORK = 1_000_000  # which is done even after a deadline
 ROUNDS, SHALLOW_WORK = 6, 0.25  # shallow trees get one round, and this part of the work
+MENDING_WORK = 15_000_000  # about half a second of one core; a longer search follows if need be
 STALLED = 0.999  # a round that does not end below this part of the best time is the last
 
 # A link's price grows by e for each 1 / sharpness of the time. Soft prices spread the load in few
@@ -78,6 +79,7 @@ ROOM_SLOWING = 1.2  # of a call whose sums overfill a relay, at each try
 # Certificates. One is tried with a price of 1 on the links that cost over these parts of the usual
 # price, and then with so many steps up to that price.
 PRICED_FROM, PRICE_STEPS = (0.5, 0.3, 0.65, 0.15, 0.03), (2, 4, 16)
+MOST_CLASSES = 12  # of links, whose rounded prices are changed together; each costs three tries
 PRICE_MEMORY = 0.15  # the latest pass's part in the mean of the prices
 FULL, NEARLY_FULL = 0.99, 0.9  # of the fullest link's time: for one link, and a tier's mean
 DOUBTED = 1.015  # if soft prices settle this far above the bound, the bound may be at fault
