@@ -83,7 +83,9 @@ def test_a_search_leaves_the_time_that_its_rehearsal_took(tmp_path, monkeypatch)
         return plan_mix(mix, options)[1].finish_s, options.cut_short.is_set()
 
     monkeypatch.setattr(tuning, "HURRIED_WORK", 0)
-    mix = messy(tmp_path, "zones-256-1-new")
+    monkeypatch.setattr(tuning, "REHEARSED_ONE_IN", 2)
+    monkeypatch.setattr(closing, "FORKED_FROM_ITEMS", 2)
+    mix = messy(tmp_path, "zones-128-1-new")
     (slow_s, was_cut_short), (quick_s, was_not) = planned(60.0), planned(0.0)
     assert was_cut_short and not was_not and quick_s < slow_s
 
