@@ -157,12 +157,12 @@ class Errands:
 
         def is_stale() -> bool:
             assert self._cluster
-            known = {(agent.host, agent.incarnation) for agent in self._cluster.agents}
             hosts = self.node.site.fabric.topology.index
-            flat = not self._cluster.address_base
+            if self._cluster.address_base:
+                return any(member.host not in hosts for member in membership.members)
+            known = self.directory.incarnations
             return any(
-                member.host not in hosts
-                or (flat and (member.host, member.incarnation) not in known)
+                known.get(member.host) != member.incarnation or member.host not in hosts
                 for member in membership.members
             )
 

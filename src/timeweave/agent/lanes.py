@@ -74,6 +74,7 @@ class Directory:
         self._hosts: dict[Lane, _Owner] = {}
         self._places: dict[str, Place] = {}
         self._agents: dict[str, Registration] = {}  # the last that was heard of each host
+        self.incarnations: dict[str, int] = {}  # as the controllers last listed them
         # Each lasts as long as the protocol keeps it.
         self._fabrics: WeakValueDictionary[str, Fabric] = WeakValueDictionary()
         self._bases: WeakKeyDictionary[Fabric, tuple[object, Locations]] = WeakKeyDictionary()
@@ -94,6 +95,7 @@ class Directory:
     def fabric(self, cluster: Cluster) -> Fabric:
         """The same object for as long as nothing that it depends on changes."""
         topology = _topology(bytes(cluster.topology), cluster.slowdown)
+        self.incarnations = {it.host: it.incarnation for it in cluster.agents}
         # A restored store may lack agents that are running, until they have registered again.
         taken = {(it.address, it.port) for it in cluster.agents}
         kept = (it for it in self._agents.values() if (it.address, it.port) not in taken)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import resource
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -12,6 +13,7 @@ from timeweave.agent import ipc
 from timeweave.agent.mapping import view_sealed
 from timeweave.model.documents import first_repeat, require
 from timeweave.model.limits import MAX_RANKS_PER_HOST
+from timeweave.model.membership import Member
 from timeweave.model.topology import Topology
 from timeweave.protocol.calls import RankCall
 from timeweave.protocol.send.wide import WIDE_ROUTES
@@ -26,8 +28,22 @@ GROUP_ROOM_BYTES = 4 << 20  # beyond the headroom: groups are refused before oth
 # For each peer: two routes each way; and with their stand-ins while links are dead.
 LEAST_PEER_SOCKETS, MOST_PEER_SOCKETS = 2 * WIDE_ROUTES, 16 * WIDE_ROUTES
 _SUMMED = FLOATS | {dtype.name: dtype.itemsize for dtype in map(np.dtype, "bhiqBHIQ")}
+_BAD_RANKS = "ranks are missing, or are given twice"
 _NOTHING = memoryview(bytearray())
 _mappings = Quota(MAX_AGENT_SEGMENTS)
+
+
+@lru_cache(4)
+def _check_members(members: tuple[Member, ...]) -> frozenset[str]:
+    """Returns their hosts. Each of a host's ranks brings the same members."""
+    require(first_repeat(member.host for member in members) is None, "a host is a member twice")
+    for member in members:
+        require(0 <= member.incarnation < 1 << 63, f"{member.host}: bad incarnation")
+        require(0 < len(member.ranks) <= MAX_RANKS_PER_HOST, f"{member.host}: bad rank count")
+    everyone = [rank for member in members for rank in member.ranks]
+    require(0 < len(everyone) == len(set(everyone)), _BAD_RANKS)
+    require(min(everyone) >= 0 and max(everyone) < 1 << 31, "a rank is out of range")
+    return frozenset(member.host for member in members)
 
 
 def check_membership(attach: ipc.Attach, topology: Topology) -> None:
@@ -36,15 +52,9 @@ def check_membership(attach: ipc.Attach, topology: Topology) -> None:
     require(len(membership.job + membership.group) <= MAX_NAME_LENGTH, "the group's name is long")
     require(0 <= membership.generation < 1 << 62, "the generation is out of range")
     require(-1 <= membership.committed_step < 1 << 62, "the step is out of range")
-    require(first_repeat(member.host for member in members) is None, "a host is a member twice")
-    for member in members:
-        require(member.host in topology.index, f"the topology has no host {member.host[:200]!r}")
-        require(0 <= member.incarnation < 1 << 63, f"{member.host}: bad incarnation")
-        require(0 < len(member.ranks) <= MAX_RANKS_PER_HOST, f"{member.host}: bad rank count")
-    everyone = [rank for member in members for rank in member.ranks]
-    require(all(0 <= rank < 1 << 31 for rank in everyone), "a rank is out of range")
-    for ranks in (everyone, attach.ranks):
-        require(0 < len(ranks) == len(set(ranks)), "ranks are missing, or are given twice")
+    unknown = _check_members(members).difference(topology.index)
+    require(not unknown, f"the topology has no host {min(unknown, default='')[:200]!r}")
+    require(0 < len(attach.ranks) == len(set(attach.ranks)), _BAD_RANKS)
     peers, files = len(members) - 1, resource.getrlimit(resource.RLIMIT_NOFILE)[0]
     require(
         LEAST_PEER_SOCKETS * peers < files,

@@ -102,7 +102,7 @@ class Root:
 
     def start(self) -> None:
         if self.versions.is_wide:
-            self._context.timer(self._ask_for_direct).set(limits.SETTLED_S)
+            self._context.timer(self._ask_for_direct).set(self.versions.settling_s)
         self._follow()
         if self.versions.table.revision:
             self._tell(self._everyone)

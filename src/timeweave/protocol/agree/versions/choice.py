@@ -136,6 +136,7 @@ class Versions:
         self._direct_key = PlanKey("all-to-all", size, varying=True, direct=True)
         self._held_back: list[Assignment] = []  # until the inherited direct schedule is active
         self._inherits, self._has_own_direct = bool(inherited), False
+        self.settling_s = limits.SETTLED_S * self._plan_s / limits.WORTH_A_PLAN_S
         self.is_settled = False  # its program has had time for a first call
         self.inherit(inherited)
 
