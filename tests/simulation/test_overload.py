@@ -16,6 +16,7 @@ TURN_S = 0.2
 
 @pytest.fixture(autouse=True)
 def wide(monkeypatch):
+    monkeypatch.setattr(timing, "FEW_HOSTS", 4)
     monkeypatch.setattr(timing, "MANY_HOSTS", 4)
     monkeypatch.setattr(overload, "MANY_HOSTS", 4)
 

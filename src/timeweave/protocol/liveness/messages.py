@@ -43,6 +43,7 @@ class Pong(Datagram, tag=8):
     echo_s: float  # of the ping
     by_spare: bool | None  # None if no ping asked for it, so it shows no way to work
     doubts: Doubts | None
+    waited_s: float = 0.0  # of the ping, until its agent had time to read it
 
 
 class Knock(Datagram, tag=9):

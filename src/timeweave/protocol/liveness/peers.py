@@ -87,6 +87,7 @@ class Peer:
         # With its queues, so that questions do not add to them faster than they drain.
         self.round_trip_s = 0.0
         self.gap_s = 0.0  # the least between two questions
+        self._behind_s = 0.0  # by which a root of many hosts last read a ping too late
         self._host_count = 0  # of the largest group that it has shared
         self._pinging = self._doubted = False
         self._doubted_s = self._trusted_s = -inf  # when the latest doubt began, and ended
@@ -164,8 +165,10 @@ class Peer:
 
     @property
     def _crowd_gap_s(self) -> float:
+        """The time in which a root can answer each of its members once, with room to spare."""
+        by_size_s = self._host_count * timing.RETRY_S_A_HOST * self._is_crowded
         most_s = timing.RETRY_HEARTBEATS * self._tempos.briskest.heartbeat_s
-        return min(self._host_count * timing.RETRY_S_A_HOST, most_s) * self._is_crowded
+        return min(max(by_size_s, 2 * self._behind_s), most_s)
 
     @property
     def retry_gap_s(self) -> float:
@@ -173,14 +176,12 @@ class Peer:
 
         A wide group's may only be behind, and then all members' tries would put it further behind.
         """
-        is_slow = self._doubted or self.round_trip_s > timing.PING_WAIT_S
-        return self._crowd_gap_s if self._rooted and is_slow else 0.0
+        return self._crowd_gap_s if self._rooted and (self._doubted or self._behind_s) else 0.0
 
     @property
     def _is_behind(self) -> bool:
-        """Whether it is a wide group's root whose answers keep coming, but late."""
-        is_late = self._rooted and self.round_trip_s > timing.PING_WAIT_S
-        return bool(is_late) and self._now() < self.arrived_s + 2 * self._crowd_gap_s
+        """Whether it is a root whose answers keep coming, but late."""
+        return bool(self._behind_s) and self._now() < self.arrived_s + 2 * self._crowd_gap_s
 
     def beware(self) -> None:
         """A message to or from it has been lost."""
@@ -242,6 +243,8 @@ class Peer:
 
     def on_pong(self, pong: Pong, arrived_s: float) -> None:
         found = False
+        is_behind = pong.waited_s > timing.BEHIND_S and self._host_count > timing.FEW_HOSTS
+        self._behind_s = pong.waited_s if is_behind and self._rooted else 0.0
         # An answer that was overtaken came a worse way.
         if self.answered_s < pong.echo_s <= self._pinged_s:
             self.answered_s, self.reply = pong.echo_s, None
@@ -327,7 +330,9 @@ class Peer:
 
     def _on_ping_timer(self) -> None:
         """A late agent first reads what has come, or a root would search for ways to everybody."""
-        clock, gap_s = self._peers.clock, self._crowd_gap_s
+        clock = self._peers.clock
+        gap_s = timing.RETRY_HEARTBEATS * self._tempos.briskest.heartbeat_s
+        gap_s *= self._host_count > timing.FEW_HOSTS
         if not self._rooted and self._now() < min(clock.behind_s, self.arrived_s + gap_s) + gap_s:
             self._ping.set(gap_s / 2)  # its members ask less often while it is behind
             return
@@ -489,6 +494,8 @@ class Peers:
             if peer := self._peers.get(ping.source):
                 peer.on_ping(ping, arrived_s)
             doubts = self.doubts(peer.watchers if peer else ())
-            self.site.post(way, Pong(self.me, self.clock.now(), ping.sent_s, ping.by_spare, doubts))
+            now = self.clock.now()
+            pong = Pong(self.me, now, ping.sent_s, ping.by_spare, doubts, now - arrived_s)
+            self.site.post(way, pong)
         elif ping.target[0] == self.site.host:
             self.site.post(way, Gone(*self.me, ping.sent_s))

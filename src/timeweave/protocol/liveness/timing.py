@@ -16,6 +16,7 @@ RELAY_AWAY_S = 25.0  # for a relay's orderly restart, and to find the way throug
 SEARCHES_PER_S = 40  # for ways to silent hosts; each takes a millisecond or more
 STALL_S = 0.75  # a timer that is this late shows that the agent itself has stalled
 HICCUP_S, HICCUPS = 0.01, 256  # a shorter stall that still lengthens a limit, and how many are kept
+FEW_HOSTS = 16  # whose questions cannot keep a root behind
 MANY_HOSTS = 64  # a larger group's first step can keep its hosts and their root busy for seconds
 OVERLOAD_S = 3.0  # of their own lateness, that such a group's members allow their root
 RETRY_S_A_HOST = 0.004  # between tries of such a root, so that all its members' do not swamp it
