@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from timeweave.protocol.coordinate.shares import Claims, share
+from timeweave.protocol.coordinate.shares import Claims, share, steady_speeds
 
 
 def step(load, job=0, weight=1.0, position=0.0, link=0):
@@ -63,3 +63,20 @@ def test_hundreds_of_steps_overfill_no_link_and_nearly_all_meet_a_full_one():
     use = np.bincount(link, load * speeds[owner])
     assert use.max() < 1.011
     assert np.mean(use[link].reshape(flows, 8).max(axis=1) > 0.97) > 0.95
+
+
+def ends_s(*loads):
+    """When steady steps end, given each one's seconds of two links."""
+    owner, link = np.nonzero(loads)
+    ones = np.ones(len(loads))
+    claims = Claims(owner, link, np.array(loads)[owner, link], 0 * ones, ones, 0 * ones, ones < 0)
+    return (1 / steady_speeds(claims, np.ones(2))).tolist()
+
+
+def test_steady_peers_end_together_when_their_link_has_carried_them_all():
+    assert ends_s([2, 0], [1, 0], [1, 0], [0, 3]) == pytest.approx([4, 4, 4, 3])
+
+
+def test_a_long_steady_step_leaves_time_for_a_short_one_which_does_not_wait_for_it():
+    long_s, short_s = ends_s([10, 1], [0.1, 0])
+    assert long_s == pytest.approx(10.1) and short_s <= 0.4

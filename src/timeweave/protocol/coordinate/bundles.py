@@ -13,6 +13,7 @@ from __future__ import annotations
 from weakref import WeakKeyDictionary
 
 import numpy as np
+from cachetools import cached
 
 from timeweave.model.topology import Topology
 from timeweave.protocol import tuning
@@ -60,13 +61,15 @@ def bundle_leaders(topology: Topology) -> np.ndarray:
     return first[bundle]
 
 
-_leaders: WeakKeyDictionary[Fabric, np.ndarray] = WeakKeyDictionary()
-
-
+@cached(WeakKeyDictionary(), key=lambda fabric: fabric)
 def leaders_of(fabric: Fabric) -> np.ndarray:
-    if fabric not in _leaders:
-        _leaders[fabric] = bundle_leaders(fabric.topology)
-    return _leaders[fabric]
+    return bundle_leaders(fabric.topology)
+
+
+@cached(WeakKeyDictionary(), key=lambda fabric: fabric)
+def bundle_rates(fabric: Fabric) -> np.ndarray:
+    """Each bundle's whole rate stands at its first link."""
+    return np.bincount(leaders_of(fabric), fabric.topology.rate, len(fabric.rate))
 
 
 class Bundles:

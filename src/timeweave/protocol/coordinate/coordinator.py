@@ -79,7 +79,7 @@ class Coordinator:
         self._opening: set[int] = set()  # flows of whose step some hosts have yet to tell
         self._round = Random(world.now()).getrandbits(16)
         self.round_s, self._turned_s, self._due_s = tuning.MIN_ROUND_S, -inf, inf
-        self._sprays = False  # most hosts do
+        self._sprays = self._is_contested = False  # the first if most hosts do
         self._quiet, self._hurry = Quiet(), _nothing
         self._queue_s = 0.0  # in which a report may wait
         self._busy_s = deque([0.0] * 3, 3)  # its own time in this round, and in the last two
@@ -390,7 +390,8 @@ class Coordinator:
         self._tell(*ratings.news(links.dead[bundles.place]))
         self._beliefs.told = factors = bundles.factors(ratings.told)
         links.dead[:] = factors == 0
-        if self._traffic.is_contested(now - tuning.SILENT_S):
+        self._is_contested = self._traffic.is_contested(now - tuning.SILENT_S)
+        if self._is_contested:
             factors = np.minimum(factors * tuning.HASTE, ratings.speedup * tuning.DIVIDED)
         else:
             factors = np.full(len(factors), ratings.speedup * tuning.HASTE)
@@ -471,7 +472,9 @@ class Coordinator:
         paced = traffic.weigh(sending, links, allowance)
         self._count_use()
         yield
-        self._offered = traffic.set_speeds(paced, links, allowance)
+        is_free = self._sprays and not (self._is_contested or self.fabric.capped)
+        steady_s = tuning.STEADY_ROUNDS * self.round_s * is_free
+        self._offered = traffic.set_speeds(paced, links, allowance, steady_s)
         paces = traffic.paces(paced, links, self._round)
         if frozen or self._sprays:
             paces["deal"] = Deal.AS_IT_IS

@@ -16,7 +16,7 @@ import numpy as np
 from timeweave.protocol import tuning
 from timeweave.protocol.advice import UNIT, link_type
 from timeweave.protocol.coordinate.blame import opposite
-from timeweave.protocol.coordinate.bundles import leaders_of
+from timeweave.protocol.coordinate.bundles import bundle_rates, leaders_of
 from timeweave.protocol.coordinate.members import Members
 from timeweave.protocol.coordinate.parallels import Parallels
 from timeweave.protocol.coordinate.units import Reading, Units
@@ -29,7 +29,7 @@ class Ratings:
     def __init__(self, fabric: Fabric) -> None:
         topology, count = fabric.topology, len(fabric.rate)
         self._tail, self._leader = topology.tail, leaders_of(fabric)
-        self._rate = np.bincount(self._leader, topology.rate * fabric.efficiency, count)
+        self._rate = bundle_rates(fabric) * fabric.efficiency
         self._members = Members(self._leader, topology.rate)
         self._is_port = np.minimum(topology.tail, topology.head) < len(topology.hosts)
         self._others = Parallels(topology, np.arange(count), ~self._is_port).others
@@ -158,6 +158,8 @@ class Ratings:
         is_alone &= seen.units < self._others(seen.units) / self._others(1.0 * crossed).clip(1)
         is_alone |= self._members.summed(self._members.is_losing) > 0
         has_queue = (seen.wait > tuning.LONG_WAIT) & ~is_alone | seen.is_held_up
+        # Steps that open too fast overfill many queues, too briefly to show in their waits.
+        has_queue |= (losses + opposite(losses)) * tuning.ODD_LOSSES < losses.clip(0).sum() * 2
         is_lossy = is_sure & ((self._loss > 0) | ~has_queue & (losing > tuning.AGREEING_SAMPLES))
         self._loss = share * is_lossy * (share < tuning.HEAVY_LOSS) * ~self._has_slow_answers(seen)
 

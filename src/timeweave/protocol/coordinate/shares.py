@@ -48,6 +48,26 @@ def share(claims: Claims, allowance: np.ndarray) -> np.ndarray:
     return speed
 
 
+def steady_speeds(claims: Claims, allowance: np.ndarray) -> np.ndarray:
+    """For one job's datagrams: speeds that need no new advice when another step ends.
+
+    A step leaves time on each link for all that is left of its peers and of shorter steps, and for
+    a part of far longer ones. A link then gets too much only for a short step, as windows allow.
+    """
+    left, owner = np.maximum(1 - claims.position, tuning.LEAST_LEFT), claims.owner
+    need_s = claims.load * left[owner] / allowance[claims.link]
+    alone_s = _greatest(need_s, owner).clip(1e-9)
+    ranked, count = np.sort(alone_s), len(alone_s) + 1
+    keys = claims.link * count + ranked.searchsorted(alone_s)[owner]
+    order, peers = np.argsort(keys), ranked.searchsorted(tuning.PEERS * alone_s, "right")[owner]
+    first, last, end = (
+        keys[order].searchsorted(claims.link * count + k) for k in (0, peers, count)
+    )
+    whole, part = (np.append(0, np.cumsum(it[order])) for it in (need_s, need_s / alone_s[owner]))
+    takes_s = whole[last] - whole[first] + tuning.PEERS * alone_s[owner] * (part[end] - part[last])
+    return left / _greatest(takes_s, owner).clip(1e-9)
+
+
 class _Needs:
     """A flow's *need* of a link is the time for which its whole step would fill it."""
 

@@ -18,7 +18,7 @@ from timeweave.protocol.coordinate.columns import PART_MASK, Columns, distinct, 
 from timeweave.protocol.coordinate.digests import PACE
 from timeweave.protocol.coordinate.links import Links
 from timeweave.protocol.coordinate.priorities import are_outranked, rank
-from timeweave.protocol.coordinate.shares import Claims, share
+from timeweave.protocol.coordinate.shares import Claims, share, steady_speeds
 
 FORGET_S = 60.0  # a flow
 MANY_SEATS, STALE_S = 1024, 5.0  # flows go sooner if they are most of a round's work
@@ -289,8 +289,13 @@ class Traffic:
         flows["paced"][:], flows["paced"][paced.flows] = False, True
         return paced
 
-    def set_speeds(self, paced: Paced, state: Links, allowance: np.ndarray) -> np.ndarray:
-        """Returns the bytes a second that they are to send into each link."""
+    def set_speeds(
+        self, paced: Paced, state: Links, allowance: np.ndarray, steady_s: float
+    ) -> np.ndarray:
+        """Returns the bytes a second that they are to send into each link.
+
+        If all would end within `steady_s`, they get speeds that need no further advice.
+        """
         flows, priority = self.flows, self.flows["priority"]
         flows["free"][:] = flows["held_s"][:] = 0
         outranked = np.zeros(flows.row_count, bool)
@@ -303,7 +308,9 @@ class Traffic:
             some = paced.only(kept)
             own = (flows[name][some.flows] for name in ("job", "weight", "position", "closing"))
             claims, at = Claims(some.owner, some.link, some.expected, *own), some.flows
-            speed = free = share(claims, allowance)
+            speed = free = steady_speeds(claims, allowance) if steady_s else np.zeros(len(at))
+            if (speed * steady_s < 1).any():
+                speed = free = share(claims, allowance)
             if kept is sharing and outranked[at].any():
                 queue_s = tuning.LEAD_FRAMES * state.own_frame_s
                 standing = speed, priority[at], flows["owed"][at]

@@ -1,7 +1,7 @@
 """How long a step with counts or tokens should take, by the bytes that each link really gets.
 
 A host sees only its own rows and columns, so its own estimate can be far out either way. The root
-of a step that takes long adds up all hosts' loads.
+adds up all hosts' loads, for the pace that its go-ahead brings and to judge a step that is slow.
 """
 
 from __future__ import annotations
@@ -11,6 +11,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from timeweave.protocol.advice import BY_LINK, unpack
+from timeweave.protocol.coordinate.bundles import bundle_rates, leaders_of
 from timeweave.protocol.fabric import Fabric
 from timeweave.protocol.slices import LINK, Summary
 
@@ -26,6 +27,14 @@ def heaviest(load: bytes) -> bytes:
         return load
     table = np.frombuffer(load, BY_LINK)
     return table[np.argpartition(table["value"], -VOTED_LINKS)[-VOTED_LINKS:]].tobytes()
+
+
+def sprayed_s(fabric: Fabric, loads: Iterable[bytes]) -> float:
+    """For datagrams, which spread over a bundle, at the file's rates."""
+    links, sizes = unpack(b"".join(loads))
+    bundles, which = np.unique(leaders_of(fabric)[links], return_inverse=True)
+    rate = bundle_rates(fabric)[bundles].clip(1e-9) * fabric.efficiency
+    return float((np.bincount(which, sizes) / rate).max())
 
 
 def planned_for(summary: Summary, fabric: Fabric, loads: Iterable[bytes]) -> float:

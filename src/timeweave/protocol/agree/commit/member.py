@@ -343,7 +343,7 @@ class Member:
             if orders.all_called:
                 self.lookout.note_all_called()
             if orders.go_ahead and self.state in (RUNNING, HELD):
-                self._go_ahead()
+                self._go_ahead(orders.busiest_s)
             elif orders.audit:
                 self._audit()
             if orders.answers:
@@ -444,12 +444,12 @@ class Member:
             self._begin()
             self._uplink.insist()  # the answer repeats any go-ahead
 
-    def _go_ahead(self) -> None:
+    def _go_ahead(self, busiest_s: float) -> None:
         record = self.history[-1]
         if self.step and record.paced_s is None:
             record.paced_s = self._now()
             self.lookout.note_moving(self.step, record.paced_s)
-            self.step.confirm()
+            self.step.confirm(busiest_s)
             if self.state is RUNNING:
                 self._uplink.relax()
 
@@ -739,6 +739,8 @@ class Member:
             called.brief, called.planned_s = step.brief, step.planned_s
             called.due_bytes = step.due_bytes
             called.load = Load(step.load, step.relayed_s) if with_load else None
+            if called.uneven and step.wants_pace:
+                called.links = step.load
         since_s = self.lookout.called_s
         return Status(
             group=self._roster.id,

@@ -40,7 +40,7 @@ from timeweave.protocol.agree.messages import (
 )
 from timeweave.protocol.agree.versions.choice import Versions
 from timeweave.protocol.calls import plan_size
-from timeweave.protocol.exchange.duration import planned_for, planned_share
+from timeweave.protocol.exchange.duration import planned_for, planned_share, sprayed_s
 from timeweave.protocol.exchange.experts.instalments import AnyStep
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.trouble import SLOW
@@ -295,6 +295,10 @@ class Root:
         if step.stage is not Stage.PLANNING or step.key not in self.versions.table.active:
             return False
         step.enter(Stage.MOVING, self._now())
+        if (own := self._member.step) and (
+            loads := [c.links for c in step.calls.values() if c.links]
+        ):
+            step.busiest_s = sprayed_s(self._context.site.fabrics[own.summary.wiring], loads)
         return True
 
     def on_group_orders(self, orders: GroupOrders) -> None:
@@ -512,6 +516,7 @@ class Root:
             table=None,
             all_called=stage is not Stage.CALLING,
             outgrown=self._outgrown,
+            busiest_s=self.round.busiest_s,
             wants_copies=self.roll.sends_copies,
         )
 

@@ -35,6 +35,7 @@ class Round:
     timeout_s = inf  # the shortest of its callers'
     own_planned_s = 0.0  # the longest of the hosts' own estimates
     real_planned_s: float | None = None  # by all hosts' loads, once a slow step has them
+    busiest_s = 0.0  # that the loads which came with the calls need of any link
     relayed_s = 0.0  # likewise: the longest that small relay buffers make any host's frames take
 
     def __init__(self, roster: Roster, number: int) -> None:

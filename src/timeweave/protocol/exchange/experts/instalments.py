@@ -76,9 +76,13 @@ class Instalments:
         begun = zip(self._steps, self._shares, strict=False)
         return 1.0 if self.whole else sum(step.progress * share for step, share in begun)
 
-    def confirm(self) -> None:
+    @property
+    def wants_pace(self) -> bool:
+        return self._steps[0].wants_pace
+
+    def confirm(self, busiest_s: float = 0.0) -> None:
         for step in self._steps:
-            step.confirm()
+            step.confirm(busiest_s)
 
     def deaf_peers(self, for_s: float) -> dict[int, float]:
         """The earliest instalment has waited longest."""
