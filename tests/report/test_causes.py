@@ -50,7 +50,6 @@ def test_processors_are_blamed_only_when_an_agent_has_stalled(known, words):
     assert ("processors" in cause.words) == ("stalls" in known)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="losses are counted only by host")
 def test_a_link_that_only_loses_packets_is_named():
     leader, links = Mock(), np.arange(len(two_racks().rate))
     leader.cluster = Mock(topology=two_racks(), factors=np.ones(len(links)))
@@ -58,6 +57,21 @@ def test_a_link_that_only_loses_packets_is_named():
     why = Why(STEP, 0, {}, losses={"a": 0.05})
     _add_wiring(why, Mock(facts=Mock(used=links, load=(links, np.ones(len(links))))), leader)
     assert "a->L" in causes(why)[0].words
+    why.lossy_links = {"L->S": 0.04, "elsewhere": 0.5}
+    _add_wiring(why, Mock(facts=Mock(used=links, load=(links, np.ones(len(links))))), leader)
+    assert causes(why)[0].words == "the link L->S lost 4.0% of its packets"
+
+
+def test_a_link_that_is_rated_only_after_the_step_that_it_struck_is_named():
+    def met(*later):
+        steps = [replace(it, step=n, committed_s=n) for n, it in enumerate([STEP, *later])]
+        slowness = Slowness()
+        slowness.hear(Mock(counters=Mock(lost_share=0, stalls=[], slow_steps=steps), now_s=9))
+        return slowness.why("job", 0)[0].step.slow_links
+
+    rated = replace(STEP, slow_links={"h0->s": 0.2})
+    assert met(STEP, rated) == rated.slow_links
+    assert met(replace(STEP, took_s=STEP.planned_s), rated) == {}  # all was well in between
 
 
 def test_a_switch_is_dead_once_most_of_its_cables_are():

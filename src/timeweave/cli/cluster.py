@@ -137,6 +137,7 @@ def status(service: Service) -> None:
         "drained": now.drained_nodes + now.drained_links,
         "spares": [f"{compress(hosts)} for {job}" for job, hosts in now.spares.items()],
         "slow links": [words + or_else(now.twins.get(name, [])) for name, words in slow],
+        "lossy links": [f"{name} loses {it:.1%}" for name, it in now.lossy_links.items()],
         "bad ports": [describe_port(port) for port in now.bad_ports],
         "faster links": [_rate_of(k) for k in now.links if k.measured_gbps > k.file_gbps],
         **{f"agents on {_release(it)}": on for it, on in now.releases.items() if it != RELEASE},

@@ -250,6 +250,7 @@ class Leader:
             waiting_grants=self.grants.waiting_names(),
             drained_nodes=list(cluster.settings.drained_nodes),
             spares=self.rendezvous.spares(),
+            lossy_links=self.telemetry.slowness.lossy_links,
             bad_ports=self.telemetry.bad_ports(),
             sick_hosts=self.health.sick_hosts(),
             moves=self.health.moves(SHOWN_MOVES_S),

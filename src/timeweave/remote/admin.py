@@ -239,6 +239,7 @@ class Status(msgspec.Struct):
     spares: dict[str, list[str]] = {}  # by job, the hosts that wait as spares
     twins: dict[str, list[str]] = {}  # by slow link, others of which one may be slow in its place
     waiting_grants: list[str] = []  # names, while the controllers have no list of grants
+    lossy_links: dict[str, float] = {}  # the share of packets that each loses with no queue
     bad_ports: list[Port] = []
     sick_hosts: list[SickHost] = []  # that still have ranks; the costliest first
     moves: list[Move] = []  # of the last day, in order

@@ -231,6 +231,8 @@ class Why(msgspec.Struct):
     long_link: tuple[str, float] | None = None  # the longest that it needs, and its round trip
     flapping: dict[str, int] = {}  # the links that died more than once near it, and how often
     losses: dict[str, float] = {}  # by host, the share of its packets that were lost meanwhile
+    lossy_links: dict[str, float] = {}  # those of its links that lose packets with no queue
+    losing_ports: list[str] = []  # of the host that lost the most
     twins: dict[str, list[str]] = {}  # by slow link, others of which one may be slow in its place
     healed: list[str] = []  # those of `slow_links` that are no longer slow
     earlier: Why | None = None  # the step of `step.held_up`

@@ -162,8 +162,12 @@ def _slow_data(why: Why) -> str:
         return paid + more * (
             over_s > USUAL_LONG_TRIPS * round_trip_s + NOTABLE_SHARE * step.planned_s
         )
+    if why.lossy_links:
+        name, share = max(why.lossy_links.items(), key=lambda link: link[1])
+        return f"the link {name} lost {share:.1%} of its packets"
     if why.losses:
-        return f"a bad link or a full queue lost packets from {_few(_losses(why))}"
+        ports = f"; first check {' and '.join(why.losing_ports[:NAMED])}" * bool(why.losing_ports)
+        return f"a bad link or a full queue lost packets from {_few(_losses(why))}{ports}"
     if step.last_host_s > over_s / 3:
         return f"the host {step.last_host} got its data {duration(step.last_host_s)} after most"
     late = "all hosts got their data late, with no link known to be slow"

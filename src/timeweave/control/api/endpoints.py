@@ -227,6 +227,8 @@ async def report_links(leader: Leader, request: web.Request) -> object:
         if (topology := leader.cluster.topology).wiring == report.wiring:
             dead = (k for k, factor in report.factors.items() if worked[k] and not factor)
             leader.telemetry.slowness.note_dead(map(topology.link_name, dead))
+            losses = ((k, it) for k, it in report.losses.items() if 0 <= k < len(worked))
+            leader.telemetry.slowness.note_losses({topology.link_name(k): it for k, it in losses})
         return {}
 
     return CHANGE.get().once("", believe)

@@ -95,6 +95,14 @@ def _add_wiring(why: Why, plan: Plan, leader: Leader) -> None:
     nodes = np.unique(topology.tail[used])
     senders = [topology.names[node] for node in nodes[nodes < len(topology.hosts)].tolist()]
     why.losses = {host: why.losses[host] for host in senders if host in why.losses}
+    if why.lossy_links:
+        names = set(map(topology.link_name, used.tolist()))
+        why.lossy_links = {name: it for name, it in why.lossy_links.items() if name in names}
+    if why.losses:
+        worst = topology.index[max(why.losses, key=why.losses.__getitem__)]
+        why.losing_ports = list(
+            map(topology.link_name, used[topology.tail[used] == worst].tolist())
+        )
     obstacles = leader.telemetry.obstacles(senders)
     why.shared_ports = [each.node for each in obstacles if each.kind == "shared-port"]
     longest = int(used[topology.latency_ps[used].argmax()])

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import time
 from collections import Counter, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from heapq import nlargest
 from itertools import takewhile
 
@@ -21,6 +21,7 @@ CURRENT_S = 10.0  # for which a step speaks for the links that it met
 MAX_STEPS, MAX_STEPS_A_JOB, MAX_STALLS = 1 << 17, 1 << 14, 1 << 14
 FLAPPING_S = 120.0  # round a step, within which a link that dies twice flaps
 LOSSY = 0.005  # of a host's packets: full queues drop fewer
+OVERRUN = 1.3  # of its plan, which a healthy step keeps within
 MAX_HOPS = 16  # of a wait, back through the groups
 
 Steps = dict[tuple[int, int], SlowStep]  # by group and number; the latest last
@@ -35,9 +36,16 @@ class Slowness:
         self._told_s: dict[str, tuple[int, float]] = {}  # by host: whose clock, and its last beat
         self._deaths: deque[tuple[float, str]] = deque(maxlen=MAX_STALLS)  # of links, as reported
         self._losses: deque[tuple[float, str, float]] = deque(maxlen=MAX_STALLS)
+        self.lossy_links: dict[str, float] = {}
 
     def note_dead(self, links: Iterable[str]) -> None:
         self._deaths.extend((time.monotonic(), link) for link in links)
+
+    def note_losses(self, shares: Mapping[str, float]) -> None:
+        """Of links' packets, by a coordinator. A share of 0 clears the link."""
+        self.lossy_links = {
+            name: it for name, it in (self.lossy_links | dict(shares)).items() if it
+        }
 
     def hear(self, heartbeat: Heartbeat) -> None:
         host, counters = heartbeat.agent.host, heartbeat.counters
@@ -102,6 +110,7 @@ class Slowness:
 
     def _explain(self, step: SlowStep) -> Why:
         why = Why(step, time.monotonic() - step.committed_s, self._stalls_in(step))
+        why.lossy_links = self.lossy_links
         near = (link for at_s, link in self._deaths if abs(at_s - step.committed_s) < FLAPPING_S)
         why.flapping = {link: count for link, count in Counter(near).items() if count > 1}
         for at_s, host, share in self._losses:
@@ -141,11 +150,17 @@ def _holder_of(chain: list[SlowStep], known: Steps) -> SlowStep | None:
 
 
 def _settled_links(step: SlowStep, known: Steps) -> dict[str, float]:
-    """The step that a fault strikes has the roughest estimates, and the next ones correct them."""
-    until_s = step.committed_s + CURRENT_S if step.slow_links else step.committed_s
-    later = (it for it in reversed(known.values()) if step.committed_s < it.committed_s < until_s)
-    same = (it.slow_links for it in later if it.slow_links.keys() & step.slow_links.keys())
-    return next(same, step.slow_links)
+    """The step that a fault strikes has the roughest estimates, and the next ones correct them.
+
+    Busy agents rate nothing, so it may have none, and then takes the first that its slow run has.
+    """
+    until_s, met = step.committed_s + CURRENT_S, step.slow_links
+    later = [it for it in known.values() if step.committed_s < it.committed_s < until_s]
+    for it in [step, *(it for it in later if it.group_id == step.group_id)]:
+        if (met := it.slow_links) or it.took_s - it.late_s < OVERRUN * it.planned_s:
+            break
+    same = (it.slow_links for it in reversed(later) if it.slow_links.keys() & met.keys())
+    return next(same, met)
 
 
 def _thinned(steps: Steps) -> Steps:
