@@ -45,7 +45,7 @@ DAY_S = 24 * 3600
 class Cost(NamedTuple):
     lost_s: float  # by one such fault, as it was injected
     settled: float  # the throughput after `SETTLE_S`, of what the hardware allows
-    replaced_s: float | None  # when the first step without its host ended
+    replaced_s: float | None  # when the first step on other hosts ended
     failed: bool  # some step did
 
 
@@ -94,11 +94,11 @@ class Job:
         useful_s += self.steps_between(ended_s, ended_s + REST_S) * step_s
         lost_s = max(ended_s + REST_S - began_s - useful_s, 0) / (FLAPS if name == "flap" else 1)
         settled_s = self.steps_between(began_s + SETTLE_S, ended_s) * allowed_s
-        without = (it["at_s"] for it in self.rows("step", began_s) if host not in it["hosts"])
+        changed = (it["at_s"] for it in self.rows("step", began_s) if it["hosts"] != hosts)
         return Cost(
             lost_s,
             settled_s / (ended_s - began_s - SETTLE_S),
-            next((at_s - began_s for at_s in without), None),
+            next((at_s - began_s for at_s in changed), None),
             bool(self.rows("failure", began_s)),
         )
 
@@ -156,7 +156,11 @@ def running(seed: int, racks: int, steps_per_routing: int) -> Iterator[Job]:
 
 def measure_all(names: list[str], seed: int) -> dict[str, Cost]:
     with running(seed, RACKS, 10**9) as job:
-        return {name: job.measure(name, Random(f"{seed} {name}")) for name in names}
+        costs = {name: job.measure(name, Random(f"{seed} {name}")) for name in names}
+        with job.bed.controllers() as controllers:
+            for it in controllers.call("GET", "/v1/status").get("moves", ()):
+                print(f"{it['host']} was left: {it['reason']}")
+        return costs
 
 
 def report(costs: dict[str, Cost]) -> None:
