@@ -35,6 +35,7 @@ class GroupDelays(msgspec.Struct, array_like=True):
     busiest_host: str  # whose counts needed the most
     links_s: float  # what whole links would have saved, beyond what any one host's would
     slowest_link: str
+    has_dead_trunk: bool  # a link between switches
     hosts: list[HostDelay]
 
 

@@ -120,6 +120,13 @@ def test_a_symptom_that_passes_to_another_host_at_each_move_moves_only_one():
     assert job.made == [("h1", "h8")] and "did not help" in job.health.sick_hosts()[0].stays
 
 
+def test_a_host_is_not_blamed_for_the_packets_that_a_dead_uplink_loses():
+    job = warm()
+    job.has_dead_uplink, job.lossy["h5"] = True, 0.2
+    job.run(60)
+    assert not job.made and not job.health.sick_hosts()
+
+
 def test_an_order_outlives_its_leader_and_binds_one_launch():
     job, other = warm(), Job()
     other.moves = job.moves

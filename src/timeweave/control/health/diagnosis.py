@@ -60,6 +60,7 @@ class Diagnosis:
     def __init__(self, job: str) -> None:
         self.job, self.move_s = job, tuning.MOVE_S
         self.heard_s = self.span_s = 0.0
+        self._broken_s = -inf  # until when a dead link between switches explains lost packets
         self._accounts: dict[tuple[int, str, Symptom], Account] = {}  # by group; 0 for the host's
         self._overruns: dict[int, tuple[float, float]] = {}  # by group: a share, and until when
         self._readings: dict[str, Reading] = {}
@@ -69,6 +70,8 @@ class Diagnosis:
     def hear_group(self, delays: GroupDelays, now_s: float) -> list[Lost]:
         """Returns the seconds that it has lost, each put down to one cause."""
         self.heard_s, self.span_s = now_s, delays.span_s
+        if delays.has_dead_trunk:
+            self._broken_s = now_s + max(2 * delays.span_s, tuning.CURRENT_S)
         latest_s = max((it.lost_s for it in delays.hosts if it.symptom == "late"), default=0)
         share = (delays.overrun_s + latest_s) / delays.span_s
         self._overruns[delays.group_id] = share, now_s + max(2 * delays.span_s, tuning.CURRENT_S)
@@ -106,8 +109,10 @@ class Diagnosis:
         stalled_s = max(own.paused - peers.paused, 0) * span_s
         stalled_s += max(queued_s, 0) * (work < tuning.HEAVY)  # or its own rank takes the processor
         crowding = min(max(work, 1), tuning.MOST_CROWDING)
-        is_lossy = lost_packets > crowding * tuning.LOSSY + tuning.LOSSY_RATIO * peers.lost_packets
-        lossy_s = is_lossy * overrun * span_s
+        # Its peers lose what they send to it, which is a larger part of all in a small job.
+        ratio = min(max(len(self._readings) / 4, 2), tuning.LOSSY_RATIO)
+        is_lossy = lost_packets > crowding * tuning.LOSSY + ratio * peers.lost_packets
+        lossy_s = (is_lossy and now_s > self._broken_s) * overrun * span_s
         self._charge((0, host, "stalls"), stalled_s, vitals.longest_stall_s, span_s, now_s)
         self._charge((0, host, "packets"), lossy_s, 0.0, span_s, now_s)
 

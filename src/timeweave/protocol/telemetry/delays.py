@@ -51,6 +51,7 @@ class Delays:
         self._roster = roster
         self.span_s = self.computing_s = self.overrun_s = self.uneven_s = self.planning_s = 0.0
         self.links_s, self.slowest_link, self.busiest_host = 0.0, "", ""
+        self.has_dead_trunk = False
         self.late_ranks: dict[int, int] = {}  # by position
         self._lost_s: dict[Symptom, np.ndarray] = {}  # the sums, and the most in one sample
 
@@ -72,6 +73,9 @@ class Delays:
         self._charge("late", weight * (called_s - median_s).clip(0, length_s))
         if slow:
             self.slowest_link = topology.link_name(min(slow, key=slow.__getitem__))
+            dead = [link for link, left in slow.items() if not left]
+            ends = np.minimum(topology.tail[dead], topology.head[dead])
+            self.has_dead_trunk |= bool((ends >= len(topology.hosts)).any())
         if found := repairs(step.summary, topology, slow):
             scaled_s = float(found.needed_s * step.planned_s / (step.summary.finish_s or 1))
             held_s = weight * max(min(moving_s, scaled_s), 0.0)
@@ -96,7 +100,13 @@ class Delays:
         group = roster.membership.job, launch_name(roster.membership.group), roster.id
         sums_s = self.span_s, self.computing_s, self.overrun_s, self.uneven_s, self.planning_s
         return GroupDelays(
-            *group, *sums_s, self.busiest_host, self.links_s, self.slowest_link, hosts
+            *group,
+            *sums_s,
+            self.busiest_host,
+            self.links_s,
+            self.slowest_link,
+            self.has_dead_trunk,
+            hosts,
         )
 
 

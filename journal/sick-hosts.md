@@ -1,0 +1,1 @@
+# Replacing sick hosts
