@@ -141,10 +141,10 @@ def running(seed: int, racks: int, steps_per_routing: int) -> Iterator[Job]:
         folder, topology = Path(top), cluster(racks)
         (folder / "steps.jsonl").touch()
         program = [sys.executable, str(Path(__file__).with_name("rank.py")), top, str(seed)]
-        options = {"hosts": [it.name for it in topology.hosts], "spares": racks, "rejoin": True}
+        program.append(str(steps_per_routing))
         with (
             api.up(topology, folder / "state", controllers=3, slowdown=SLOWDOWN, workers=1) as bed,
-            bed.launch([*program, str(steps_per_routing)], **options) as launch,
+            bed.launch(program, spares=racks, rejoin=True) as launch,
         ):
             job = Job(bed, folder)
             while len(job.rows("step")) < WARM_STEPS and launch.pids():
