@@ -1,4 +1,4 @@
-"""Asks a switch on a flow's way to name itself. It needs no privilege.
+"""Asks a switch on the way of a survey's flow to name itself. It needs no privilege.
 
 The probe is the flow's own SYN, so it hashes as the flow will. Its time to live runs out at the
 switch, whose ICMP answer Linux hands to the socket.
@@ -15,24 +15,18 @@ from contextlib import suppress
 
 from timeweave.remote.locations import Flow
 
-FAR = 64  # a time to live that reaches any host
 NAMELESS = "0.0.0.0"  # before Linux 5.8, TCP learns that a switch answered, but not which
 IP_RECVERR = 11
 _FROM_ICMP, _TIME_EXCEEDED = 2, 11
 _ERROR = struct.Struct("4xBB10x4x4s")  # sock_extended_err's origin and type, and the offender
 
 
-def share_port(sock: socket.socket) -> None:
-    """Let this user's other sockets bind the same port, as probes from a listener's must."""
-    sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
-
-
 def bound_socket(flow: Flow) -> socket.socket:
     """A TCP socket at a flow's source. Closing it frees the flow at once. Raises OSError."""
     sock = socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
     try:
-        share_port(sock)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         sock.bind(flow[:2])
     except BaseException:

@@ -12,7 +12,6 @@ from hashlib import blake2b
 from hmac import compare_digest
 
 from timeweave.agent.lanes import unpack_lane
-from timeweave.agent.probe import share_port
 from timeweave.pump.pump import Lane
 from timeweave.pump.tables import NAME_BYTES
 from timeweave.remote.addressing import ANY
@@ -56,16 +55,13 @@ def tune(sock: socket.socket) -> None:
     sock.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
 
 
-def dial(lane: Lane, origin: tuple[str, int] | None = None) -> socket.socket:
-    """A socket that has begun to connect along a lane, from any port by default. Raises OSError."""
+def dial(lane: Lane) -> socket.socket:
+    """A socket that has begun to connect along a lane. Raises OSError."""
     parts = unpack_lane(lane)
     sock = socket.socket()
     try:
         tune(sock)
-        if origin:
-            share_port(sock)
-            sock.bind(origin)
-        elif parts.source != ANY:
+        if parts.source != ANY:
             sock.setsockopt(socket.IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1)
             sock.bind((parts.source, 0))
         sock.connect((parts.destination, parts.port))

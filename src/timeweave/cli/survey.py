@@ -39,12 +39,12 @@ def _describe(report: Report, output: Path) -> str:
     for why, cables in ("No flow reached", report.unreached), ("Nothing filled", report.unfilled):
         if cables:
             lines.append(f"{why} these, so they are as stated: {listed(cables)}")
-    blind = (f"{line}." for line in advice(report.obstacles, "Connections will be blind: "))
+    hashing = (f"{line}." for line in advice(report.obstacles, "ECMP: "))
     summary = (
         f"{output}: {report.hosts} hosts and {report.cables} cables, of which {report.filled} "
         f"could be filled. Differences: {len(rows)}."
     )
-    return "\n".join([*lines, *report.notes, *blind, summary])
+    return "\n".join([*lines, *report.notes, *hashing, summary])
 
 
 @click.command()

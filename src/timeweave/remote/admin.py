@@ -231,7 +231,7 @@ class Status(msgspec.Struct):
     links: list[MeasuredLink] = []  # those whose rate is not the file's
     late_ranks: list[LateRank] = []
     slowing_links: dict[str, float] = {}  # the share left, as steps meet them: not yet planned for
-    obstacles: list[Obstacle] = []  # what keeps connections blind where switches hash
+    obstacles: list[Obstacle] = []  # to hashing, or to tracing routes
     releases: dict[str, list[str]] = {}  # the hosts whose agents run each; "" is before 0.3
     waits: list[Wait] = []
     revoked: list[str] = []  # names

@@ -1,6 +1,6 @@
-"""What a switch or host may do that keeps connections blind, and what its operator can change.
+"""What a switch or host may do that hinders hashing or tracing, and what its operator can change.
 
-Agents meet these as they search for source ports, and a survey looks for them before any job.
+Agents meet these as they trace their routes, and a survey looks for them before any job.
 """
 
 from __future__ import annotations
@@ -12,8 +12,6 @@ from typing import Literal
 
 import msgspec
 
-from timeweave.remote.locations import SOURCE_PORTS
-
 Kind = Literal[
     "silent",
     "bridged",
@@ -24,7 +22,6 @@ Kind = Literal[
     "unsteady",
     "old-kernel",
     "no-addresses",
-    "shut-ports",
     "shared-port",
 ]
 Fork = tuple[str, int, Hashable]  # a switch, the number of its ways on, and the one that it took
@@ -48,8 +45,6 @@ _ADVICE: dict[Kind, str] = {
     "old-kernel": "the kernel of {} does not say who answered a probe. Install Linux 5.8 or later",
     "no-addresses": "the ports of {} have no known addresses. Apply the topology that "
     "`survey --subnet` writes",
-    "shut-ports": f"connections to {{}} fail from source ports {SOURCE_PORTS[0]} to "
-    f"{SOURCE_PORTS[-1]}, but not from others. Let firewalls admit them",
     "shared-port": "Linux sends or receives for several ports of {} by one interface. Give each "
     "port's address a routing rule: run the commands in the agent's log, or give the agent "
     "CAP_NET_ADMIN, with which it does that itself",
@@ -66,13 +61,13 @@ def listed(names: Collection[str]) -> str:
     return ", ".join(list(names)[:MOST_NAMED]) + more
 
 
-def advice(obstacles: Iterable[Obstacle], blind: str = "") -> list[str]:
-    """A line for each kind. `blind` begins those that keep connections blind."""
+def advice(obstacles: Iterable[Obstacle], prefix: str = "") -> list[str]:
+    """A line for each kind. `prefix` begins those that matter only where switches hash."""
     nodes: dict[Kind, list[str]] = defaultdict(list)
     for obstacle in sorted(set(obstacles)):
         nodes[obstacle.kind].append(obstacle.node)
     return [
-        blind * (kind != "shared-port") + _ADVICE[kind].format(listed(names))
+        prefix * (kind != "shared-port") + _ADVICE[kind].format(listed(names))
         for kind, names in nodes.items()
     ]
 

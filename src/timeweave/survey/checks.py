@@ -1,4 +1,4 @@
-"""What flows show besides cables: closed ports, small MTUs, and obstacles to steering."""
+"""What flows show besides cables: closed ports, small MTUs, and obstacles to tracing."""
 
 from __future__ import annotations
 

@@ -37,7 +37,7 @@ class Report(msgspec.Struct):
     unreached: list[str]  # cables that are left as they were
     unfilled: list[str]  # so are these, which were neither filled nor held a flow back
     notes: list[str]
-    obstacles: list[Obstacle]  # to steering by source port
+    obstacles: list[Obstacle]  # to hashing, or to tracing routes
 
 
 def _rounded(value: float) -> float:

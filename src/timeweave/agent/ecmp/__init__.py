@@ -1,1 +1,1 @@
-"""Choosing a route where switches hash: by the source port, which is all that a sender controls."""
+"""Which links datagrams take where switches hash, and how they are kept off some."""

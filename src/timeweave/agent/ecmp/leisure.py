@@ -1,8 +1,4 @@
-"""Whether this host has processor time to spare for steering, by how late its timers go off.
-
-Probes and races gain a few percent. On a host that is short of time they would cost far more: its
-late frames would start more races, and those would make more frames late.
-"""
+"""Whether this host has processor time to spare for probes, by how late its timers go off."""
 
 from __future__ import annotations
 
@@ -28,16 +24,12 @@ class Leisure:
             self._loop.call_later(LOOK_S, self._note)
         return max(self._remembered_s(now_s), now_s - self._due_s)
 
-    @property
-    def is_short(self) -> bool:
-        return self.late_s > BUSY_S
-
     def _remembered_s(self, now_s: float) -> float:
         return self._late_s * exp((self._noted_s - now_s) / MEMORY_S)
 
     def _note(self) -> None:
         now_s = max(self._loop.time(), self._due_s)
-        # One long stall, as for a new schedule, must not stop steering for long.
+        # One long stall, as for a new schedule, must not slow tracing for long.
         late_s = min(now_s - self._due_s, 2 * BUSY_S)
         before_s = self._remembered_s(now_s)
         self._late_s, self._noted_s = max(before_s, (before_s + late_s) / 2), now_s

@@ -64,9 +64,8 @@ class Routes:
         self._locations, self._table = locations, locations.table
         self._loop, self.wiring = asyncio.get_running_loop(), locations.topology.wiring
         names = Names(locations.topology, lambda address: self._locations.link_to(address))
-        self.tracer = Tracer(locations.topology, host, names, ask)
+        self.tracer = Tracer(locations.topology, names, ask)
         self.tracer.on_misled = self._forget
-        self.tracer.only_sample()
         self._pairs: dict[tuple[str, str, int], Pair | None] = {}  # by a lane's ends
         self._asked_s: dict[int, float] = {}  # to spare each link
         self._looked_s = -inf

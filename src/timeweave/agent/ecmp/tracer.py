@@ -12,7 +12,6 @@ import numpy as np
 
 from timeweave.agent.ecmp.leisure import BUSY_S, PROMPT_S, Leisure
 from timeweave.agent.ecmp.names import Links, Names
-from timeweave.agent.probe import NAMELESS, probe
 from timeweave.model.routes import Route
 from timeweave.model.topology import Topology
 from timeweave.remote.locations import Flow
@@ -21,15 +20,13 @@ from timeweave.remote.obstacles import Choices, Fork, Kind, Obstacle
 Probe = Callable[[Flow, int, float], Awaitable[str | None]]
 
 # What a probe is for, most urgent first. Each is also the tokens that it leaves for the rest.
-FIND_USED, MIRROR_USED, FIND_SPARE, MIRROR_SPARE = NEEDS = range(4)
-SPARE = FIND_SPARE - FIND_USED
-WIDEN, ASKED, SAMPLE = FIND_USED, MIRROR_USED, FIND_SPARE
 LEAVE = -1  # to get frames off a spared link. It may overdraw its host's tokens, but no switch's
+WIDEN, ASKED, SAMPLE = range(3)  # more ways round that; which link is slow; how switches hash
 
 ANSWERS_PER_S, BURST = 0.95, 6  # by default Linux answers each address once a second, 6 at once
 SWITCH_ANSWERS_PER_S = 500  # what all hosts together may ask of a switch: half of Linux's default
 HOST_PROBES_PER_S, BUSY_HOST_PROBES_PER_S = 50, 2
-SPARE_PROBES_PER_S = 1024  # by all hosts together, for routes that nothing uses yet
+SAMPLES_PER_S = 1024  # by all hosts together
 WAIT_S = 0.5  # a switch answers on its slow path, and the probe may first wait in a queue
 PATIENCE, LONGEST_GAP_S = 8, 60.0  # after this many silences in a row, each doubles the gap
 SURE_BITS = 30  # against a hash: a large cluster traces some 2**25 flows a day
@@ -57,51 +54,38 @@ class Budget:
 
 
 class Tracer:
-    def __init__(self, topology: Topology, host: int, names: Names, ask: Probe = probe) -> None:
-        self._names, self._ask, self._host_node = names, ask, host
+    def __init__(self, topology: Topology, names: Names, ask: Probe) -> None:
+        self._names, self._ask = names, ask
         self._head: list[int] = topology.head.tolist()
         self._node_names = topology.names
-        self.tail_names = [topology.names[tail] for tail in topology.tail.tolist()]
+        self._tail_names = [topology.names[tail] for tail in topology.tail.tolist()]
         ports = int((topology.tail < len(topology.hosts)).sum())
         self._per_s = min(ANSWERS_PER_S, SWITCH_ANSWERS_PER_S / max(ports, 1))
         self._host = Budget(HOST_PROBES_PER_S, 2 * BURST)
-        self._spare = Budget(SPARE_PROBES_PER_S / len(topology.hosts), BURST)
+        # Few flows may all meet one switch, whose refusals would hide that it ignores ports.
+        self._samples = Budget(min(SAMPLES_PER_S / len(topology.hosts), self._per_s), BURST)
         self._budgets: dict[str, dict[frozenset[int], Budget]] = defaultdict(dict)  # by source
         self._choices = Choices(SURE_BITS)
         self._heard: set[int] = set()  # the switches that have answered
         self._signs: Counter[tuple[Kind, int]] = Counter()  # of an obstacle at a node
         self._has_relied = False  # on an answer to name a link
         self._leisure, self._host_gap_s = Leisure(), self._host.gap_s
-        self.probes = 0
         self.is_paused: Callable[[], bool] = lambda: False
         self.on_misled: Callable[[], None] = lambda: None  # paths that it gave may be false
 
-    def only_sample(self) -> None:
-        """Few flows may all meet one switch, whose refusals would hide that it ignores ports."""
-        self._spare.gap_s = max(self._spare.gap_s, 1 / self._per_s)
-
-    def turn_s(self, source: str, paths: Sequence[Route], need: int) -> float:
-        """When a trace among these paths could begin, on the loop's clock."""
-        return self._turn(source, paths, self._depths(paths, (), False), need)[0]
-
     async def trace(
-        self,
-        flow: Flow,
-        paths: Sequence[Route],
-        need: int,
-        again: bool = False,
-        ask: Probe | None = None,
+        self, flow: Flow, paths: Sequence[Route], need: int, again: bool = False
     ) -> Route | None:
         """Which of these equally long paths between two switches the flow takes, if they say.
 
         It waits for its turn, behind more urgent needs. A flow that is traced `again` is a check,
-        and takes no short cut. Raises OSError as `probe` does.
+        and takes no short cut. Raises OSError as the probe does.
         """
         left, asked, last = paths, list[int](), len(paths[0]) - 1
         entries = frozenset(path[last] for path in paths)
 
         async def ask_next(depths: list[int]) -> tuple[Links, str | None]:
-            depth, address = await self._probe(flow, left, depths, need, ask or self._ask)
+            depth, address = await self._probe(flow, left, depths, need)
             asked.append(depth)
             links = frozenset(path[depth] for path in left)
             if address and depth == last and links != entries:
@@ -124,10 +108,6 @@ class Tracer:
                     passed = unheard == switches or (await ask_next([last]))[1]
                     self._count("silent", unheard - self._heard, 1 if passed else -1)
                 return None
-            self._count("old-kernel", [self._host_node], 1 if address == NAMELESS else -1)
-            self._count("bridged", switches, 1 if address == flow.destination else -1)
-            if address in (NAMELESS, flow.destination):
-                return None
             possible = self._names.narrow(links, address)
             self._heard |= (named := {self._head[link] for link in possible})
             self._has_relied |= any(self._head[link] in named for link in links - possible)
@@ -149,16 +129,12 @@ class Tracer:
                 yield Obstacle(kind, self._node_names[node])
 
     def ignores_ports(self, path: Route) -> bool:
-        return Obstacle("no-ports", self.tail_names[path[0]]) in self._choices.obstacles()
-
-    def is_hidden(self, path: Route) -> bool:
-        """Whether flows may take it unseen."""
-        return any(self._is_sure("silent", self._head[link]) for link in path)
+        return Obstacle("no-ports", self._tail_names[path[0]]) in self._choices.obstacles()
 
     def _forks(self, taken: Route, paths: Sequence[Route]) -> Iterator[Fork]:
         for depth, link in enumerate(taken):
             if (options := len({path[depth] for path in paths})) > 1:
-                yield self.tail_names[link], options, link
+                yield self._tail_names[link], options, link
             paths = [path for path in paths if path[depth] == link]
 
     def _is_sure(self, kind: Kind, node: int) -> bool:
@@ -176,11 +152,11 @@ class Tracer:
             switches = {self._head[link] for link in links}
             if len(switches) > 1:
                 self._count("unnamed", switches, signs)
-            if signs < 0 or len(switches) == len({self.tail_names[k] for k in links}) < len(links):
+            if signs < 0 or len(switches) == len({self._tail_names[k] for k in links}) < len(links):
                 self._count("parallel", switches, signs)
 
     async def _probe(
-        self, flow: Flow, paths: Sequence[Route], depths: list[int], need: int, ask: Probe
+        self, flow: Flow, paths: Sequence[Route], depths: list[int], need: int
     ) -> tuple[int, str | None]:
         """Ask at whichever of these depths has its turn first."""
         loop = asyncio.get_running_loop()
@@ -193,9 +169,8 @@ class Tracer:
         self._pace_host(loop.time())
         for each in (budget, *self._shared(need)):
             each.spend(loop.time())
-        self.probes += 1
-        address = await ask(flow, depth + 2, WAIT_S)  # a port leads to the first switch
-        budget.silences = budget.silences + 1 if address in (None, NAMELESS) else 0
+        address = await self._ask(flow, depth + 2, WAIT_S)  # a port leads to the first switch
+        budget.silences = budget.silences + 1 if address is None else 0
         return depth, address
 
     def _pace_host(self, now_s: float) -> None:
@@ -211,7 +186,7 @@ class Tracer:
         """
         hops, last = list(map(frozenset, zip(*paths, strict=True))), len(paths[0]) - 1
         depths = [d for d, links in enumerate(hops[:last]) if len(links) > 1 and d not in asked][:1]
-        are_parallel = len({self.tail_names[link] for link in hops[last]}) == 1
+        are_parallel = len({self._tail_names[link] for link in hops[last]}) == 1
         is_trusted = are_parallel or (self._names.is_proven and not again)
         is_telling = len(hops[last]) == len(paths) and self._names.may_tell_apart(hops[last])
         return depths + [last] * (is_telling and is_trusted and last not in asked)
@@ -241,7 +216,7 @@ class Tracer:
         return turn_s, depth, hops[depth]
 
     def _shared(self, need: int) -> list[Budget]:
-        return [self._host, self._spare] if need >= SPARE else [self._host]
+        return [self._host, self._samples] if need == SAMPLE else [self._host]
 
     def _budget(self, source: str, links: Links) -> Budget:
         switches, budgets = frozenset(self._head[link] for link in links), self._budgets[source]
