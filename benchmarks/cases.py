@@ -20,7 +20,7 @@ from timeweave.model.topology import Topology
 from timeweave.model.workload import Collective, Workload
 
 FAULT_STEP, HEAL_STEP = 4, 10
-LEARNING_S = 120.0  # of steps before those that are timed, where routes are taken to be known
+
 
 Faults = Callable[[Topology, "Case"], list[Fault]]
 Change = Callable[[Topology], Topology]
@@ -178,15 +178,14 @@ def _hashed() -> Iterator[tuple[str, Case]]:
     healthy = replace(THIRTY_TWO, changes=HASHED)
     for suffix, factor in ("", None), ("-degraded", 0.25), ("-cut", 0):
         case = healthy if factor is None else replace(healthy, faults=old_uplinks(factor))
-        yield f"ecmp{suffix}", replace(case, targets={"settled": 1.06}, warm_up_s=LEARNING_S)
-        blind = replace(case, targets={"settled": 1.10 if factor is None else 1.20}, grace=4)
-        yield f"ecmp{suffix}-silent", replace(blind, silent=True)
-        yield f"ecmp{suffix}-fresh", blind
-        large = replace(case, racks=16, servers=16, spines=4, warm_up_s=LEARNING_S)
+        case = replace(case, targets={"settled": 1.10})
+        yield f"ecmp{suffix}", case
+        yield f"ecmp{suffix}-silent", replace(case, silent=True)
+        large = replace(case, racks=16, servers=16, spines=4)
         yield f"ecmp{suffix}-256", replace(large, targets={"p50": 1.08, "worst": 1.3})
     for hosts in 16, 64:
         rung = replace(_rung(hosts), targets={"p50": 1.10})
-        yield f"ladder-{hosts}-ecmp", replace(rung, changes=worn(5) + HASHED, warm_up_s=30)
+        yield f"ladder-{hosts}-ecmp", replace(rung, changes=worn(5) + HASHED)
 
 
 def _faults() -> Iterator[tuple[str, Case]]:
@@ -232,7 +231,7 @@ def _groups() -> Iterator[tuple[str, Case]]:
             replace(THIRTY_TWO, targets={"p50": 1.10}, groups=siblings(count)),
         )
     static = Case({"p50": 1.10, "p99": 1.20}, groups=training)
-    hashed = replace(static, changes=HASHED, warm_up_s=LEARNING_S)
+    hashed = replace(static, changes=HASHED)
     for suffix, case in ("", static), ("-ecmp", hashed):
         yield f"training{suffix}", case
         degraded = (*case.changes, clusters.with_degraded_uplink)

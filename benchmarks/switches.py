@@ -48,12 +48,12 @@ def ratio(result: Result, steps: slice) -> float:
     return median(step.ratio or float("inf") for step in timed)
 
 
-def run(kind: str, seed: int, learning_s: float, with_blind: bool) -> dict[str, float]:
+def run(kind: str, seed: int, warm_up_s: float, with_blind: bool) -> dict[str, float]:
     topology = fabric(seed)
     workload = whole_cluster(topology, "all-to-all", PAIR_BYTES * len(topology.hosts))
     steps = HEALTHY_STEPS + ADAPTING_STEPS + SLOW_STEPS
     ours = Bench(
-        workload, steps, 1, False, slow_uplink(topology, HEALTHY_STEPS), warm_up_s=learning_s
+        workload, steps, 1, False, slow_uplink(topology, HEALTHY_STEPS), warm_up_s=warm_up_s
     )
     theirs = replace(
         ours, steps=2 * BLIND_STEPS, faults=slow_uplink(topology, BLIND_STEPS), warm_up_s=0
@@ -81,13 +81,13 @@ def run(kind: str, seed: int, learning_s: float, with_blind: bool) -> dict[str, 
 @click.argument("kinds", nargs=-1, type=click.Choice(["testbed", "silent", *QUIRKS]))
 @click.option("--runs", default=1)
 @click.option("--at-once", default=1, help="Testbeds; each needs a core or two.")
-@click.option("--learning-s", default=60.0, help="Untimed steps go on for so long.")
+@click.option("--warm-up-s", default=0.0, help="Untimed steps go on for so long.")
 @click.option("--blind", is_flag=True, help="Also time a windowed sender on plain connections.")
-def main(kinds: tuple[str, ...], runs: int, at_once: int, learning_s: float, blind: bool) -> None:
+def main(kinds: tuple[str, ...], runs: int, at_once: int, warm_up_s: float, blind: bool) -> None:
     figures: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
     with ProcessPoolExecutor(at_once) as pool:
         started = [
-            (kind, pool.submit(run, kind, seed, learning_s, blind))
+            (kind, pool.submit(run, kind, seed, warm_up_s, blind))
             for seed in range(runs)
             for kind in kinds
         ]

@@ -1,0 +1,67 @@
+# Datagrams on real sockets
+
+The transport itself does no I/O. This entry is about what carries it, and about what it made needless in the agent.
+Figures are from five cores of a virtual machine whose other cores were busy, unless they say otherwise.
+
+## One port, and who may send
+
+| Option | Verdict |
+|---|---|
+| A second UDP port for data | It needs a new firewall rule on every cluster, and a field in each registration |
+| The pump reads all datagrams, and passes the agreement's to Python | Every vote would cross a thread |
+| **Sockets that share the port, and a classic BPF filter that deals by the first bytes** | Kept. It needs no privilege |
+
+The first eight bytes of a datagram are a *ticket*, a keyed hash of the cluster's secret. The filter looks at four, and the carrier compares all eight. The head then has 32 more keyed bits.
+That is the TCP greeting's strength: a stranger must guess 96 bits, one datagram at a time, and one who can read the links can copy either.
+A MAC for each datagram would stop that copying, but not a changed payload, which only has xxHash. It was not built.
+
+A card joins datagrams (GRO) only for flows whose plain hash picks a socket that has asked for it, since the kernel does not run the filter there. So the data's sockets outnumber the agreement's:
+four to one with large buffers, and 64 to 19 with Linux's defaults. This comes from reading the kernel's behaviour, and was not measured on a card.
+
+## What connections used to tell
+
+| Fact | By TCP | Now |
+|---|---|---|
+| An agent has been killed | A reset, and then four refusals | ICMP "port unreachable" starts the same four refusals. A switch can forge one, so it proves nothing by itself |
+| A path's MTU is smaller | The kernel shrinks segments | The error comes to Python, which shrinks all later datagrams. Meanwhile IP cuts them up |
+| Packets lost | The host's counters in `/proc` | The pump counts by address, for both transports |
+
+libuv stops watching a socket that has an error, so the 64 sources are in an epoll of their own, which the loop watches.
+
+## Processor time
+
+`python -m benchmarks.pump_speed`, five threads, in core-seconds for each GB that is sent while as much is received. Each change is on top of those above it.
+
+| Change | Frames of 60 kB | 64 KiB | 250 kB | MTU 1,500 | MTU 1,500, no offloads |
+|---|---|---|---|---|---|
+| TCP | 0.86 to 0.88 | 0.96 | 0.66 | | |
+| Datagrams, as first written | 1.24 | 1.52 | 1.21 | 1.67 (64 KiB) | 5.9 |
+| The payload is sent from the rank's buffer, and a burst is joined on the stack | 1.11 to 1.17 | | 1.07 to 1.09 | 1.19 to 1.28 (60 KiB) | |
+
+A frame of 64 KiB is eight datagrams of 9,000 bytes, and a burst holds seven, so it costs two bursts and two receipts.
+The two copies were 17% of the pump's time, since each went through a buffer that another core had used last.
+What is left over TCP is the lock, which a frame still takes about six times, and with its spinning is a sixth of the time.
+
+## Beside TCP
+
+`python -m benchmarks.beside_tcp`: four pairs of hosts and four Cubic flows share two uplinks, so an even share is 0.5.
+
+| Sender | The job | TCP |
+|---|---|---|
+| 0.6.0's connections | 0.11 | 0.89 |
+| A window that only follows delay | no step in 15 s | 0.96 |
+| Its target rises as the window falls below the timetable's need | 0.21 | 0.78 |
+| That need is a rate, so it grows with the round trip | 0.31 | 0.68 |
+
+Beside four BBR flows the last gets 0.33, and beside one Reno flow 0.54 to its 0.40.
+
+## Tracing in place of steering
+
+A drain needs to know routes, and switches hash UDP differently from TCP. So a probe is now a datagram from one of the 64 sources, and a pair of ports is confined to the sources that were traced round the link.
+The receiver confines its receipts by its own traces, so nobody asks about the way back. One probe a pair ends the crossing, where each of up to eight connections needed its own.
+That deleted the dialler, its races, the search for mirrored ports, the port book and their messages: 1,400 lines, which commit 737945c3 has.
+
+The price: a link with `max_gbps` among equals carries nothing, where small clusters used to fill it to its ceiling once they had learned their routes.
+
+**Two wrong guesses,** which the simulated switches caught. Ways over a dead link, asked about again and again, filled the queue of traces, so failed ports now rest.
+And once a silent spine answered again, the ports that were left all led to it, which read as a switch that ignores ports. A second try is now no evidence about the hash.
