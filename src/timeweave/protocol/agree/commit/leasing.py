@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import replace
@@ -35,7 +36,8 @@ class Leasing:
         self._lease: Lease | None = None
         self._clients: dict[Client, Link] = {}
         self._stepped_s = 0.0
-        self._renewal = context.timer(lambda: None)  # any action ends a lease, and begins the next
+        self._tries: Counter[int] = Counter()  # of leases, by the step with which they began
+        self._renewal = context.timer(self._tries.clear)  # any action ends one, and begins the next
 
     def learn(self, ran: Ran) -> None:
         """From a step that Python has just finished."""
@@ -59,14 +61,18 @@ class Leasing:
     def _lend(self) -> None:
         context, member, root, host = self._context, self._member, self._root, self._host
         now_s, shapes = context.now(), self._shapes
-        if not shapes.known or (root and not root.may_lease) or not (terms := member.lease_terms()):
+        if not shapes.known or self._tries[member.number] >= limits.LEASE_TRIES:
             return
-        if now_s > self._stepped_s + limits.LEASED_IDLE_S:
+        if (root and not root.may_lease) or not (terms := member.lease_terms()):
+            return
+        if now_s > self._stepped_s + limits.LEASED_IDLE_S or len(host.leases) >= limits.MOST_LEASES:
             return
         shapes.review(member.table.active, member.table.borrowed, self._site.steer)
         senders = {shape.ran.sender for shape in shapes.known.values()}
         if not senders or any(sender.owes_sample(now_s) for sender in senders):
             return
+        self._tries[member.number] += 1
+        self._renewal.ensure(limits.LEASE_S)
         if not self._lease:
             ranks = {link: member.callers.ranks[client] for client, link in self._clients.items()}
             self._lease = Lease(host, self._roster, context.witnesses, ranks)
@@ -87,7 +93,6 @@ class Leasing:
             link.is_leased = True
         context.take_back = self._take_back
         self._member.rest()
-        self._renewal.ensure(limits.LEASE_S)
 
     def _log_waits(self) -> None:
         lease, member = self._lease, self._member

@@ -608,6 +608,8 @@ class Member:
             return None
         if not (call and vote and vote.shared) or self._fallback != self._is_fallback(step):
             return None
+        if step.planned_s > limits.LEASED_STEP_S:
+            return None
         packets = self.callers.first_packets()
         return Ran(call, packets, step.repeatable, self.history[-1], self._fallback)
 

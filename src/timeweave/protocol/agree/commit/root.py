@@ -433,7 +433,8 @@ class Root:
         step = self.round
         is_between = step.number == self._member.number and not self._confirmations
         alone = self.versions.may_change or step.number <= self._alone_until or self._retiring
-        return self.phase is RUNNING and is_between and not (alone or step.doomed)
+        is_long = not all(call.brief for call in step.calls.values())
+        return self.phase is RUNNING and is_between and not (alone or step.doomed or is_long)
 
     def take_round(self, number: int, is_shared: bool) -> None:
         """Calls have returned from the steps before this one."""
