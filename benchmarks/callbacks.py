@@ -184,7 +184,7 @@ class Scene:
         for _ in range(round(for_s / ROUND_S)):
             paces = [Pace(self.sending.flow.id, 0, 0.1, 0, 0, Deal.BY_USE)]
             head = wiring, self.nodes[1], next(self._rounds), ROUND_S, True
-            advice = Advice(*head, slow, b"", use, True, self.world.now(), True, paces)
+            advice = Advice(*head, slow, b"", use, self.world.now(), True, paces)
             self.world.after(0, partial(self.node.site.steer.on_message, advice, 0.0))
             self.world.run(kind, ROUND_S)
 

@@ -14,6 +14,7 @@ import heapq
 import time
 import tracemalloc
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from functools import partial
 from itertools import count
 from random import Random
@@ -29,6 +30,7 @@ from benchmarks.simulated.processor import DATAGRAM_S
 from timeweave.model.topology import Topology
 from timeweave.protocol import datagrams, tuning
 from timeweave.protocol.advice import (
+    UNIT,
     Advice,
     Bulletin,
     Counted,
@@ -47,7 +49,7 @@ from timeweave.protocol.gathering import Gathering
 from timeweave.protocol.node import decode
 from timeweave.protocol.send.sender import IDLE_S
 from timeweave.protocol.telemetry.meter import Meter
-from timeweave.pump.tables import COUNT, LANE_BYTES, SAMPLES
+from timeweave.pump.tables import COUNT, LANE_BYTES, MOST_GAUGED, SAMPLES
 
 KEY = b"k" * 32
 FLIGHT_S, DELAY_S = 1e-4, 2e-5  # of a datagram, and of every frame
@@ -167,12 +169,14 @@ class Agent:
             rows["sent_s"] = rows["entry_s"] = rows["exit_s"] = -took_s / 2
         head = self._cluster.fabric.topology.wiring, self.me, self.now(), self.line.way_back
         frames = self._frames(np.concatenate(counts))
-        report = Report(*head, FLIGHT_S, 2 * FLIGHT_S, 0.0, doing, frames, self._cluster.blind)
+        report = Report(*head, FLIGHT_S, 2 * FLIGHT_S, 0.0, doing, frames)
         self._run(partial(self._gathering.report, report, {}))
         first_s = min(self._cluster.fabric.table.host_count / tuning.MOST_REPORTS_PER_S, IDLE_S)
         self._wake_at(self.now() + (1.2 * self.advice.round_s if self.advice else first_s))
 
     def _frames(self, rows: np.ndarray) -> Frames:
+        if not self._cluster.fabric.knows_routes:
+            return self._units()
         watched = np.frombuffer(self.advice.watched if self.advice else b"", np.int32)
         counted = Counted.ALL if len(rows) <= tuning.MOST_COUNTS else Counted.WATCHED
         if counted == Counted.WATCHED:
@@ -182,6 +186,15 @@ class Agent:
         state = DELAY_S, True, 0.0, 0, next(self._serials)  # losses, or every probe would pass
         return Frames(counted, rows.tobytes(), paths, delays_s, *state)
 
+    def _units(self) -> Frames:
+        fabric = self._cluster.fabric
+        stride = 1 + MOST_GAUGED * fabric.table.host_count // tuning.MOST_UNITS
+        paths = self._cluster.random.choices(self.paths, k=MOST_GAUGED // stride)
+        width = link_type(len(fabric.rate)).itemsize
+        units = np.array([(FRAME_BYTES, 0, len(it) // width, False, True) for it in paths], UNIT)
+        sample = next(self._serials), units.tobytes(), b"".join(paths)
+        return Frames(Counted.NONE, b"", [], b"", 0.0, False, 0.0, 0, *sample)
+
 
 def _lane(target: int) -> bytes:
     return target.to_bytes(4).ljust(LANE_BYTES, b"\0")
@@ -189,10 +202,12 @@ def _lane(target: int) -> bytes:
 
 class Cluster:
     def __init__(self, topology: Topology, groups: Sequence[Sequence[int]], blind: bool) -> None:
+        """`blind` says that switches hash."""
+        topology = replace(topology, routing="ecmp" if blind else "static")
         self.fabric = Fabric(topology, lambda route: _lane(int(topology.head[route[-1]])), 9000)
         self.is_trunk = np.minimum(topology.tail, topology.head) >= len(topology.hosts)
         self.noise = np.random.default_rng(1)
-        self.now_s, self.random, self.blind = 1.0, Random(1), float(blind)
+        self.now_s, self.random = 1.0, Random(1)
         self._events: list[tuple[float, int, Callable[[], object]]] = []
         self._order, self._steps, self.coordinator = count(), count(), groups[0][1]
         hosts = sorted({host for group in groups for host in group})

@@ -106,7 +106,7 @@ def test_a_first_round_that_was_direct_does_not_lengthen_the_next(monkeypatch):
 
 def test_a_link_is_not_judged_by_digests_that_were_made_before_it_was_watched(monkeypatch):
     monkeypatch.setattr(tuning, "WHOLE_LINKS", 100)
-    cluster = running()
+    cluster = running(blind=False)
     agent, judged = cluster.agents[cluster.coordinator], []
     links, learn = agent.coordinator.links, agent.coordinator.links.learn
     links.wanted = lambda _: np.array([0])
@@ -164,7 +164,7 @@ def test_long_advice_is_squeezed_and_says_the_same():
     links = np.arange(0, 8000, 2)
     use, watched = np.repeat([0.6, -0.8, 1, 1.37], 1000), links[:500].astype(np.int32).tobytes()
     tables = {5: 0.0, 9: 0.25}, watched, pack(links, use)
-    advice = Advice("w", 1, 2, 0.04, True, *tables, True, 3.0, True, [], [])
+    advice = Advice("w", 1, 2, 0.04, True, *tables, 3.0, True, [], [])
     short = squeezed(advice, 8000)
     again = unsqueezed(short, 8000)
     assert len(short.squeezed) < 200 and not short.use

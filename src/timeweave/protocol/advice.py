@@ -123,9 +123,7 @@ class Report(msgspec.Struct, array_like=True, tag=16):
     stall_s: float  # how late it was in making this
     doing: list[Doing]
     frames: Frames
-    blind_share: float = 0.0  # of its lanes on which switches hash, those whose route is not known
     strays: bool = False  # where switches hash: it has given up on its first coordinator
-    sprays: bool = False  # its frames travel as datagrams, which find their own ways and windows
     is_urgent: bool = False  # a step has begun or a frame is far overdue, which ends a quiet round
 
 
@@ -157,7 +155,6 @@ class Advice(msgspec.Struct, array_like=True, tag=17):
     use: (
         bytes  # BY_LINK: the share of its allowance that fuller links get; negated, to ask for more
     )
-    bundled: bool  # it tells no link of a bundle from another
     at_s: Instant  # when it was made, on the receiver's clock
     heard: bool  # the receiver's report came in this round
     paces: list[Pace]

@@ -16,8 +16,7 @@ from msgspec.structs import replace
 
 from timeweave.protocol import tuning
 from timeweave.protocol.advice import Advice, Bulletin, Gathered, Message, Receipt, Report
-from timeweave.protocol.coordinate.bundles import leaders_of
-from timeweave.protocol.coordinate.digests import shorten, unsqueezed, wrap
+from timeweave.protocol.coordinate.digests import unsqueezed, wrap
 from timeweave.protocol.coordinate.reporters import Reporters
 from timeweave.protocol.coordinate.rounds import GATHER_ROUNDS, GATHERER_TRIES, RECEIPTS_S
 from timeweave.protocol.fabric import Fabric, Way, both_ways
@@ -53,9 +52,7 @@ class Gathering:
 
     def report(self, report: Report, slow: Mapping[int, float]) -> None:
         """The report has the way back and the flight of the line."""
-        advice, gatherer, self._rests = self._advice, self._gatherer, self._rests - 1
-        if advice and advice.bundled:
-            shorten(report, leaders_of(self._fabric))
+        gatherer, self._rests = self._gatherer, self._rests - 1
         if gatherer < 0:
             self._post(self._line.way, report)
             return
@@ -143,7 +140,7 @@ class Gatherer:
 
     def _heed(self, advice: Advice) -> None:
         wanted, self._round_s = self._reporters.wanted, advice.alert_s or advice.round_s
-        wanted.bundled, self._round = advice.bundled, advice.round
+        self._round = advice.round
         wanted.watched = advice.watched if len(self._fabric.rate) > tuning.WHOLE_LINKS else None
 
     def _send(self, serial: int) -> None:

@@ -232,18 +232,10 @@ TWINS = 4  # connections of a path; on two cables, more learn slowly and end no 
 MANY_TWINS = 8  # on more cables, unless each connection needs a traced source port
 MOST_TWINNED = 64  # paths of one host: so many can even out all the others
 UNEVEN_FROM, UNEVEN_TO = 0.2, 0.8  # shares of its rate that an unevenly hashed bond seems to have
-
-# Bundles: the links among which a hash has chosen unseen
-BLIND_FROM, BLIND_UNTIL = 0.3, 0.05  # the share of connections; apart, so that it does not flutter
-BUNDLE_QUEUES = 1.5  # times the usual queue, since a bundle's links never fill alike
-BUNDLE_ROUNDS = 3  # times as long, so that their delays' spread does not pass for a change of rate
+BOND_QUEUES = 1.5  # times the usual queue, since a bond's cables never fill alike
 FLOOR_ROUNDS, FLOOR_QUEUES = 4, 2  # over which a plain count of what crossed is averaged
-BUNDLE_MARGIN = 0.5  # times the blur, for a first fall: its floor already guards a bundle
-BUNDLE_FALL = 2 / 3  # of its estimate, at the least: frames lost on one link make it seem slower
-BUNDLE_RISE = 0.04  # in a round, of a slow bundle that has no queue; 0.1 overshoots
-FIRST_BUNDLE_PROBE = 0.01  # that rise already presses it; a usual probe on top costs 4%
-HOLE_GAP_S, HOLE_LOSSES = 0.1, 5  # between a datagram's copies; a full queue loses fewer in a row
-NEW_HOLES, MOST_HOLES = 2, 16  # ways that are drawn in one such gap, and that are kept
+BOND_MARGIN = 0.5  # times the blur, for a first fall: its floor already guards a bond
+BOND_RISE = 0.04  # in a round, of a slow bond that has no queue; 0.1 overshoots
 
 # A callback's work, in microseconds of an idle core (effort.py; benchmarks.callbacks checks them)
 TURN_US = 12_000.0  # with the piece that passes it and a look's own work, well under 50 ms

@@ -49,9 +49,8 @@ class Samples:
 
 
 class Blame:
-    def __init__(self, is_bundle: np.ndarray, bundled: bool) -> None:
-        self._is_bundle, link_count = is_bundle, len(is_bundle)
-        self._bundled = bundled  # then a link's other frames may have passed its queue
+    def __init__(self, link_count: int, has_bonds: bool) -> None:
+        self._has_bonds = has_bonds  # then a link's other frames may have passed its queue
         self.level, self._suspicion = np.zeros((2, link_count))
         self.accused = np.zeros(link_count, bool)  # in the latest round
         self.least_s = np.zeros(link_count)  # delay of the latest arrivals: its queue is no more
@@ -74,13 +73,11 @@ class Blame:
         use: np.ndarray,
         slow: np.ndarray,
         took_s: float,
-        parts_s: np.ndarray | None,
     ) -> np.ndarray:
         """Returns, for each link, whether it has some blame, and no less than before.
 
         Of two links that explain the same frames, blame goes to the one that the steps fill more,
         and that would remove more of the squared delays: its frames times their delay squared.
-        But a bundle is judged by its own part of each delay, which `parts_s` has for each crossing.
         """
         links, owners, count = samples.links, samples.owners, len(self.level)
         delay_s = samples.delay_s[owners]
@@ -95,19 +92,11 @@ class Blame:
         self.usual_s = mean_s + (self.usual_s - mean_s) * MEMORY**crossings
         rank = suspicion * (0.05 + np.minimum(use, 1) ** 4)
         self._recent = tuning.RECENT * self._recent + crossings
-        if not self._bundled:
+        if not self._has_bonds:
             rank *= self.usual_s.clip(1e-6) ** 2 * self._recent
             rank *= np.where(opposite(slow), tuning.SAME_CABLE, 1)
         first = (rank[links] == samples.along(np.maximum, rank)[owners]) & (score > 0)
         first &= samples.counting(slow)
-        own_s = delay_s
-        if parts_s is not None:
-            own_s = np.where(in_bundle := self._is_bundle[links], parts_s, delay_s)
-            late = (own_s / patience_s[links]).clip(0, tuning.LATEST)
-            score, first = (
-                np.where(in_bundle, late - 1, score),
-                np.where(in_bundle, late > 1, first),
-            )
         blamed = np.bincount(links, np.where(first | (score <= 0), score, EXPLAINED), count)
         self.accused = blamed > 0
         self._suspicion = np.minimum(suspicion, tuning.MOST_BLAME)
@@ -116,7 +105,7 @@ class Blame:
         self.least_s[links[arrived]] = np.inf
         np.minimum.at(self.least_s, links[arrived], delay_s[arrived])
         frames = np.bincount(links, first, count)
-        np.divide(np.bincount(links, first * own_s, count), frames, self.mean_s, where=frames > 0)
+        np.divide(np.bincount(links, first * delay_s, count), frames, self.mean_s, where=frames > 0)
         # With no frame arriving or overdue for so long, whatever waited there has gone.
         self.unused_s = (self.unused_s + took_s) * (crossings == 0)
         self.clear(self.unused_s > self.mean_s + patience_s + tuning.DEAD_S)

@@ -1,8 +1,8 @@
 """The links that the coordinator can tell apart.
 
-While many connections are blind, a frame's path names only a *bundle* at each hop between switches:
-the links that a hash may have chosen. The coordinator then takes each bundle for one link, named by
-its first. Senders even out a bundle (`rehash`).
+Where switches hash, a path names only a *bundle* at each hop between switches: the links that the
+hash may choose. Datagrams even out a bundle by themselves, so paces take it for one link, named by
+its first.
 
 In a large fabric it also leaves out the links that its own hosts have no use for, so that a round's
 work follows its groups and not the cluster.
@@ -73,16 +73,16 @@ def bundle_rates(fabric: Fabric) -> np.ndarray:
 
 
 class Bundles:
-    """Unless `blind`, each link is a bundle by itself.
+    """Where routes are known, each link is a bundle by itself.
 
     `place` gives each of the fabric's links its number in `links`, and `first` is the reverse.
     """
 
-    def __init__(self, fabric: Fabric, blind: bool, hosts: np.ndarray) -> None:
+    def __init__(self, fabric: Fabric, hosts: np.ndarray) -> None:
         """`hosts` says of each host whether the coordinator's groups use it."""
         topology, count = fabric.topology, len(fabric.rate)
-        self.blind, self.hosts, self._rate = blind, hosts, np.maximum(topology.rate, 1e-9)
-        self.leader = leader = leaders_of(fabric) if blind else np.arange(count)
+        self.hosts, self._rate = hosts, np.maximum(topology.rate, 1e-9)
+        self.leader = leader = np.arange(count) if fabric.knows_routes else leaders_of(fabric)
         cables = np.zeros(count // 2, bool)
         cables[leader[slice(None) if hosts.all() else _links_above(topology, hosts)] >> 1] = True
         self.first = np.flatnonzero(cables.repeat(2))
@@ -99,31 +99,26 @@ class Bundles:
         np.minimum.at(ceiling, leader, topology.ceiling * sizes[leader])
         spare = LONG_HEADROOM * long_links(topology)
         usable = fabric.efficiency * (1 - tuning.ACKNOWLEDGEMENTS - spare)
-        cables = np.maximum(sizes, topology.bond)  # a bond is a bundle too
-        slack = np.where(cables > 1, cables * tuning.BUNDLE_QUEUES, 1)
+        slack = np.where(topology.bond > 1, topology.bond * tuning.BOND_QUEUES, 1)
         rates = np.array([self._total * usable, ceiling[leader].clip(1e-9) * usable])
         nominal, ceiling = rates = rates.take(self.first, axis=1)
         rates[:, left_out] = UNLIMITED_BYTES_PER_S
         self.tail, self.head = topology.tail[self.first], topology.head[self.first]
         self.is_left_out = nominal == UNLIMITED_BYTES_PER_S
-        self.is_hashed = sizes[leader[self.first]] > 1
-        parallels = Parallels(topology, self.first, self.is_hashed | self.is_left_out)
+        is_hashed = sizes[leader[self.first]] > 1
+        parallels = Parallels(topology, self.first, is_hashed | self.is_left_out)
         switches = Switches(topology, self.place)
         self.links = Links(nominal, ceiling, slack[self.first], switches, parallels)
 
     def factors(self, by_link: np.ndarray) -> np.ndarray:
         """The share left of each bundle, from that of each link."""
-        if self.blind:
-            left = np.bincount(self.leader, by_link * self._rate, len(by_link)) / self._total
-            by_link = np.where(self.leader == np.arange(len(left)), left.round(3), 1)
+        left = np.bincount(self.leader, by_link * self._rate, len(by_link)) / self._total
+        by_link = np.where(self.leader == np.arange(len(left)), left.round(3), 1)
         return np.where(self.is_left_out, 1, by_link[self.first])
 
-    def members(self, values: dict[int, float]) -> dict[int, float]:
-        """What is said of a bundle is said of each of its links."""
-        if not self.blind or not values:
-            return {int(self.first[place]): value for place, value in values.items()}
-        links = np.flatnonzero(np.isin(self.place, list(values), kind="table"))
-        return {link: values[int(self.place[link])] for link in links.tolist()}
+    def named(self, values: dict[int, float]) -> dict[int, float]:
+        """By the fabric's numbers, in place of those in `links`."""
+        return {int(self.first[place]): value for place, value in values.items()}
 
     def inherit(self, narrower: Bundles) -> np.ndarray:
         """Take its estimates. Returns the places here of its links, but for those left out."""

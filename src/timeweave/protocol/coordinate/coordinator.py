@@ -8,7 +8,7 @@ from __future__ import annotations
 
 from collections import deque
 from collections.abc import Callable, Iterator
-from functools import cached_property, partial
+from functools import partial
 from math import inf
 from random import Random
 
@@ -79,7 +79,8 @@ class Coordinator:
         self._opening: set[int] = set()  # flows of whose step some hosts have yet to tell
         self._round = Random(world.now()).getrandbits(16)
         self.round_s, self._turned_s, self._due_s = tuning.MIN_ROUND_S, -inf, inf
-        self._sprays = self._is_contested = False  # the first if most hosts do
+        self._ratings = None if fabric.knows_routes else Ratings(fabric)  # of datagrams' links
+        self._is_contested = False
         self._quiet, self._hurry = Quiet(), _nothing
         self._queue_s = 0.0  # in which a report may wait
         self._busy_s = deque([0.0] * 3, 3)  # its own time in this round, and in the last two
@@ -87,7 +88,7 @@ class Coordinator:
         self._seed: np.ndarray | None = None  # the controllers' factors
         hosts = np.full(fabric.table.host_count, len(fabric.rate) <= tuning.WHOLE_LINKS)
         hosts[me] = True
-        self._start(Bundles(fabric, not fabric.knows_routes, hosts))
+        self._start(Bundles(fabric, hosts))
         self._forget_flows()
 
     def on_message(self, message: Report | Parcel | Seed | Echo, arrived_s: float) -> None:
@@ -103,7 +104,7 @@ class Coordinator:
             self._adopted = message
             self._seed, (links, factors) = np.ones(len(self.fabric.rate)), unpack(message.factors)
             self._seed[links] = factors
-            if not self.fabric.knows_routes:
+            if self._ratings:
                 self._ratings.adopt(self._seed)
             self._beliefs.adopt(self._bundles.factors(self._seed))
 
@@ -128,7 +129,7 @@ class Coordinator:
         for nodes in reporters, topology.tail[links], topology.head[links]:
             hosts[nodes[nodes < len(hosts)]] = True
         if (hosts != old.hosts).any():
-            self._start(bundles := Bundles(self.fabric, old.blind, hosts))
+            self._start(bundles := Bundles(self.fabric, hosts))
             self._beliefs.told[bundles.inherit(old)] = told[~old.is_left_out]
             self._traffic.renumber(bundles.place, len(bundles.first))
 
@@ -150,8 +151,6 @@ class Coordinator:
         self._hear([report.host], report.round_trip_s, report.is_urgent)
 
     def _note_digest(self, digest: Digest, arrived_s: float) -> None:
-        if digest.bundled > self._bundles.blind:
-            digest.seats = digest.loads = digest.moves = digest.moved = digest.counts = b""
         if source := self._gatherers.note(digest, arrived_s, self.round_s):
             self._fresh.append(source)
             heard = np.frombuffer(digest.hosts, HEARD)
@@ -217,9 +216,8 @@ class Coordinator:
             self._forget_flows()
             starved = True
         self.links.slump.pass_round(took_s)
-        self._sprays = bool(heard["sprays"].mean() > 1 / 2)
-        if self._sprays:
-            self._rate_links(news, now)
+        if self._ratings:
+            self._rate_links(self._ratings, news, now)
         elif starved:
             self.links.rest()
         else:
@@ -237,11 +235,6 @@ class Coordinator:
             since_s = min(since_s, float(roll.sent_s[news.hosts].min()) - tuning.JITTER_S)
         advised = roll.heard_s > since_s
         advised[news.hosts] = True
-        if self._changes_view(advised):
-            self._start(Bundles(self.fabric, not self._bundles.blind, self._bundles.hosts))
-            self._forget_flows()
-            self._turn_at(now + self.round_s)
-            return
         if len(self._known_hosts(now)) > rounds.GATHER_FROM:
             direct = news.hosts[roll.gatherer[news.hosts] == self._me]
             self._gatherers.appoint(direct, now, self.round_s)
@@ -278,7 +271,9 @@ class Coordinator:
         self.links.rest()
         self._traffic.flows["paced"][:] = False
         self._awaited, self._sending = set(), 0
-        if (self.links.dead & (self._beliefs.told > 0)).any():  # echoes can settle that
+        if (
+            not self._ratings and (self.links.dead & (self._beliefs.told > 0)).any()
+        ):  # echoes can settle that
             self._tell_controllers(took_s)
             self._echoes.send(set(self._known_hosts(now).tolist()), self._beliefs.unproven)
             self._turn_at(now + self.round_s)
@@ -301,13 +296,6 @@ class Coordinator:
         """
         strays = np.count_nonzero(self._roll.heard_s > now - tuning.SILENT_S)
         return bool(news.heard["strays"].all() and 2 * strays < news.seats["hosts"].max(initial=0))
-
-    def _changes_view(self, hosts: np.ndarray) -> bool:
-        """Whether it must begin, or may cease, to take bundles for links."""
-        if self.fabric.knows_routes:
-            return False
-        blind, blind_share = self._bundles.blind, self._roll.blind_share[hosts].mean()
-        return bool(blind != (blind_share > (tuning.BLIND_UNTIL if blind else tuning.BLIND_FROM)))
 
     def _evidence(self, news: News, counts: Counts, now: float, took_s: float) -> Evidence:
         traffic, flows, roll, heard = self._traffic, self._traffic.flows, self._roll, news.heard
@@ -376,20 +364,17 @@ class Coordinator:
         ) & ~self._bundles.is_left_out
         return Counts(rows, summed_s, whole, lost, known_s)
 
-    @cached_property
-    def _ratings(self) -> Ratings:
-        return Ratings(self.fabric)
-
-    def _rate_links(self, news: News, now: float) -> None:
+    def _rate_links(self, ratings: Ratings, news: News, now: float) -> None:
         """Windows keep datagrams within the links' rates, so a pace must only divide those."""
-        ratings, links, bundles = self._ratings, self.links, self._bundles
+        links, bundles = self.links, self._bundles
         links.rest()
         died = ratings.note(*news.units(), links.dead[bundles.place], now)
-        links.dead[bundles.place[died]] = links.measured[bundles.place[died]] = True
+        links.dead[bundles.place[died]] = True
         self._echoes.send(set(news.hosts.tolist()), links.aside)
         self._tell(*ratings.news(links.dead[bundles.place]))
         self._beliefs.told = factors = bundles.factors(ratings.told)
-        links.dead[:] = factors == 0
+        links.dead[:], links.switches.lost[:] = factors == 0, ratings.outages.lost
+        links.measured |= links.dead
         self._is_contested = self._traffic.is_contested(now - tuning.SILENT_S)
         if self._is_contested:
             factors = np.minimum(factors * tuning.HASTE, ratings.speedup * tuning.DIVIDED)
@@ -398,7 +383,7 @@ class Coordinator:
         links.rate = links.nominal * np.where(links.dead, 1, factors)
 
     def _tell_controllers(self, took_s: float) -> None:
-        self._tell(self._bundles.members(self._beliefs.news(took_s)), {})
+        self._tell(self._bundles.named(self._beliefs.news(took_s)), {})
 
     def _tell(self, factors: dict[int, float], losses: dict[int, float]) -> None:
         if factors or losses:
@@ -413,7 +398,6 @@ class Coordinator:
         full = (self._offered > tuning.ROOMY * links.rate) | (links.drain > 0)
         frames_s = np.where(links.minor, links.frame_s, links.own_frame_s)
         frame_s = float(frames_s[full].min()) if full.any() else 0.0
-        hashes_bind = (self._bundles.is_hashed & (self._offered > tuning.SLOW * links.rate)).any()
         self._queue_s = min(2 * tuning.BUSY_FRAMES * frame_s, 1)
         step_s = 1 / max(_median(news.seats["speed"]), 1e-9)
         port_rate = links.nominal[ports].max(initial=0)
@@ -429,7 +413,7 @@ class Coordinator:
                 work.thrifty_round_s(step_s, is_shallow),
                 2 * float(news.heard["round_trip_s"].max()),
                 news.wire_bytes / max(self._room_for_reports(), 1),
-                tuning.ROUND_FRAMES * frame_s * (tuning.BUNDLE_ROUNDS if hashes_bind else 1),
+                tuning.ROUND_FRAMES * frame_s,
                 4 * stall_s,
             ),
             tuning.LONGEST_ROUND_S,
@@ -472,19 +456,21 @@ class Coordinator:
         paced = traffic.weigh(sending, links, allowance)
         self._count_use()
         yield
-        is_free = self._sprays and not (self._is_contested or self.fabric.capped)
+        is_free = bool(self._ratings) and not (self._is_contested or self.fabric.capped)
         steady_s = tuning.STEADY_ROUNDS * self.round_s * is_free
         self._offered = traffic.set_speeds(paced, links, allowance, steady_s)
         paces = traffic.paces(paced, links, self._round)
-        if frozen or self._sprays:
+        if frozen or self._ratings:
             paces["deal"] = Deal.AS_IT_IS
         hosts, dealing = int(advised.sum()), bool((paces["deal"] == Deal.BY_USE).any())
         advice = self._common_advice(hosts, dealing, now)
-        may_rest = not self._ratings.is_unsure if self._sprays else hosts >= tuning.QUIET_HOSTS
+        may_rest = hosts >= tuning.QUIET_HOSTS and not links.is_restless
+        if self._ratings:
+            may_rest = not (self._ratings.is_unsure or links.aside.any())
         if times := self._quiet.times(may_rest and not frozen, links, traffic, self.round_s):
             advice.alert_s, self.round_s = self.round_s, times * self.round_s
             advice.round_s = self.round_s
-        if hosts > rounds.GATHER_FROM or advice.bundled:
+        if hosts > rounds.GATHER_FROM or self._ratings:
             advice = squeezed(advice, len(self.fabric.rate))
         sampled = self._direct.wanted.sampled = min(rounds.MOST_SAMPLES / (SAMPLES * hosts), 1)
         common = Bulletin(advice.wiring, advice, b"", b"", b"", now - since_s, sampled)
@@ -531,14 +517,13 @@ class Coordinator:
         self._unwatched_round[~self._watched] = self._round
         fuller = np.flatnonzero((use[place] > tuning.ROOMY) & dealing)
         even[links.probes.on & (links.rate < links.nominal) & (use < tuning.TIGHT)] *= -1
-        watched = self._ratings.doubted(now) if self._sprays else self._watched[place].nonzero()[0]
+        watched = self._ratings.doubted(now) if self._ratings else self._watched[place].nonzero()[0]
         return Advice(
             *(self.fabric.topology.wiring, self._me, self._round, self.round_s),
             self._seed is not None,
             self._slow_links(),
             watched.astype(np.int32).tobytes(),
             pack(fuller, even[place[fuller]]),
-            self._bundles.blind,
             *(now, False, []),
             np.flatnonzero(links.switches.lost).tolist(),
         )
@@ -552,11 +537,12 @@ class Coordinator:
             busy_s += (self._traffic.on_links(begun) / self.links.nominal)[place]
 
     def _slow_links(self) -> dict[int, float]:
-        if self._sprays:
-            return _slowest(self._ratings.told, self._ratings.told < 1)
+        if self._ratings:
+            told = self._ratings.told
+            return _slowest(told, (told < 1) & ~self._ratings.outages.links)
         factors, usual = self.links.advised, self.links.usual
         is_slow = (factors < tuning.SLOW * usual) & ~self.links.switches.links
-        return self._bundles.members(_slowest(factors, is_slow))
+        return self._bundles.named(_slowest(factors, is_slow))
 
 
 def _slowest(factors: np.ndarray, is_slow: np.ndarray) -> dict[int, float]:

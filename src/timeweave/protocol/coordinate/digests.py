@@ -11,8 +11,7 @@ import zstandard
 from msgspec.structs import replace
 
 from timeweave.errors import TimeweaveError
-from timeweave.protocol.advice import Advice, Instant, Parcel, Report, Seconds, pack, unpack
-from timeweave.protocol.coordinate.columns import distinct
+from timeweave.protocol.advice import Advice, Instant, Parcel, Seconds, pack, unpack
 from timeweave.protocol.datagrams import encode
 from timeweave.protocol.fabric import Way
 from timeweave.pump.tables import COUNT
@@ -30,13 +29,11 @@ HEARD = np.dtype(
         ("left_s", "<f4"),  # until its last timetable ends; negative if all have
         ("noise_s", "<f4"),
         ("waiting_bytes", "<f4"),
-        ("blind_share", "<f2"),
         ("lost", "i1"),  # of its reports, just before this one; -1 if this one was taken for lost
         ("counted", "u1"),
         ("lossy", "?"),
         ("has_units", "?"),
         ("strays", "?"),
-        ("sprays", "?"),
         ("is_urgent", "?"),
     ]
 )
@@ -81,7 +78,6 @@ class Digest(msgspec.Struct, array_like=True):
 
     gatherer: int
     made_s: Instant
-    bundled: bool  # it names each link by the leader of its bundle
     hosts: bytes  # HEARD, for each report
     seats: bytes  # SEAT, for each of their open steps
     loads: bytes  # BY_LINK: those that the seats bring, end to end
@@ -138,21 +134,6 @@ def sum_counts(rows: np.ndarray) -> np.ndarray:
     for time, weight in ("sent_s", "sent_bytes"), ("entry_s", "bytes"), ("exit_s", "bytes"):
         total[time] = np.bincount(which, rows[time] * rows[weight]) / total[weight].clip(1)
     return total
-
-
-def shorten(report: Report, leader: np.ndarray) -> None:
-    """Sum its long tables by bundle. A wide group's would take dozens of datagrams."""
-    if len(report.frames.counts) > SHORT_BYTES:
-        rows = np.frombuffer(bytearray(report.frames.counts), COUNT)
-        rows["link"] = leader[rows["link"]]
-        report.frames.counts = sum_counts(rows).tobytes()
-    for doing in report.doing:
-        if len(doing.moved) > SHORT_BYTES:
-            links, values = unpack(doing.moved)
-            moved = np.bincount(leader[links], values)
-            # Even with no other row, the first shows that it has left its plan.
-            links = distinct(np.append(np.flatnonzero(abs(moved) >= 1), leader[links[0]]))
-            doing.moved = pack(links, moved[links])
 
 
 def squeezed(advice: Advice, link_count: int) -> Advice:

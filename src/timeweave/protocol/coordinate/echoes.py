@@ -14,7 +14,6 @@ from timeweave.protocol import tuning
 from timeweave.protocol.advice import Echo, Message
 from timeweave.protocol.coordinate.bundles import Bundles
 from timeweave.protocol.coordinate.flaps import Flaps
-from timeweave.protocol.coordinate.holes import Holes
 from timeweave.protocol.fabric import Fabric, Way, both_ways, penalty
 from timeweave.protocol.world import World
 
@@ -24,9 +23,7 @@ MOST_ECHOES = 16  # at one time
 LEAST_ECHO_BYTES = 2000  # on a very slow link; still more than a plain Ethernet packet
 ECHO_HEAD_BYTES = 200  # of a packet, for its lanes and headers
 PAIRS_TRIED, ROUTES_TRIED = 24, 32  # the second for each pair
-HOLE_PAIRS_TRIED = 4  # fewer, since any route will do
 _DUE = Struct("<d")  # at the start of the padding
-_HOLE = Struct("<IB")  # the whole padding of a datagram of `holes`
 
 
 class Echoes:
@@ -42,18 +39,12 @@ class Echoes:
         self._place, self._first = bundles.place, bundles.first
         self._me, self._post = me, post
         self._echoed_s, self._random = -inf, Random(me)
-        self._is_hashed, self._holes = bundles.is_hashed, Holes(self._hashed_way)
-        self._hosts: set[int] = set()
         self._flaps = Flaps(len(self._first))
 
     def send(self, hosts: set[int], unproven: np.ndarray) -> None:
         """Also across these links, which are back, but have had only late ones."""
         links = self._links
         links.set_aside(self._flaps.review(links.dead, links.has_stand_in, self._world.now()))
-        slow = self._is_hashed & ~links.dead & (links.rate < tuning.TIGHT * links.nominal)
-        self._hosts, wiring = hosts, self._fabric.topology.wiring
-        for way, *names in self._holes.due(np.flatnonzero(slow).tolist(), self._world.now()):
-            self._post(way, Echo(wiring, 0, _HOLE.pack(*names)))
         doubted = np.flatnonzero(links.dead | unproven).tolist()
         if doubted and self._world.now() > self._echoed_s + ECHO_GAP_S:
             self._echoed_s, dead = self._world.now(), self._first[links.dead].tolist()
@@ -67,22 +58,12 @@ class Echoes:
                     links.unproven[link] = False
 
     def hear(self, echo: Echo, arrived_s: float) -> None:
-        """A late one shows that its link lives, but it may crawl. A sender's own has no time."""
-        if len(echo.padding) == _HOLE.size:
-            if (healed := self._holes.hear(*_HOLE.unpack(echo.padding))) is not None:
-                self._links.restore(healed)
-            return
+        """A late one shows that its link lives, but it may crawl."""
         if not self._flaps.is_steady(link := int(self._place[echo.link]), arrived_s):
             return
         self._links.revive(link)
-        if len(echo.padding) < _DUE.size or arrived_s <= _DUE.unpack_from(echo.padding)[0]:
+        if arrived_s <= _DUE.unpack_from(echo.padding)[0]:
             self._links.unproven[link] = False
-
-    def _hashed_way(self, bundle: int) -> Way | None:
-        fabric, salt = self._fabric, self._random.getrandbits(16)
-        route = self._route_across(int(self._first[bundle]), self._hosts, {}, HOLE_PAIRS_TRIED)
-        path = route and self._circuit(route, {}, salt)
-        return fabric.way(path, salt) if path else None
 
     def _circuit(self, route: Route, dead: Mapping[int, float], salt: int) -> Route | None:
         """From this host to the start of a route, along it, and back here."""
@@ -101,7 +82,7 @@ class Echoes:
         """A full packet, since some links lose only those. False if it has no way."""
         fabric, table = self._fabric, self._fabric.table
         route = self._route_across(link, preferred, dead)
-        # Where a hash might take it round the link, senders test that instead.
+        # Where a hash might take it round the link, scouts of datagrams find it back instead.
         is_aimed = fabric.knows_routes or min(table.tail[link], table.head[link]) < table.host_count
         if not route or not is_aimed:
             return False
@@ -117,7 +98,7 @@ class Echoes:
         return True
 
     def _route_across(
-        self, link: int, preferred: set[int], dead: Mapping[int, float], tries: int = PAIRS_TRIED
+        self, link: int, preferred: set[int], dead: Mapping[int, float]
     ) -> Route | None:
         table = self._fabric.table
 
@@ -135,7 +116,7 @@ class Echoes:
         if not sources or not targets:
             return None
         pick = self._random.choice
-        pairs = dict.fromkeys((pick(sources), pick(targets)) for _ in range(tries))
+        pairs = dict.fromkeys((pick(sources), pick(targets)) for _ in range(PAIRS_TRIED))
         listed = (self._fabric.routes(a, b) for a, b in pairs if a != b)
         rows = (row for some in listed for row in some[(some == link).any(axis=1)][:ROUTES_TRIED])
         routes = map(table.route_of, rows)

@@ -1,6 +1,6 @@
-"""The least that an estimate may be while connections are blind.
+"""The least that an estimate may be in a fabric with bonds.
 
-The estimator takes a busy link for one queue that is never idle. A bundle is several, and when only
+The estimator takes a busy link for one queue that is never idle. A bond is several, and when only
 one is full, frames overtake each other, and a step ends with that one's frames alone. Its slope may
 then be a tenth of the truth. So no estimate falls below what has lately crossed, by a plain count.
 """

@@ -19,9 +19,7 @@ from timeweave.protocol.coordinate.evidence import Evidence
 from timeweave.protocol.coordinate.floors import Floors
 from timeweave.protocol.coordinate.parallels import Parallels
 from timeweave.protocol.coordinate.probes import Outlook, Probes
-from timeweave.protocol.coordinate.queues import Queues
 from timeweave.protocol.coordinate.relapses import Relapses
-from timeweave.protocol.coordinate.silences import Silences
 from timeweave.protocol.coordinate.slump import Slump
 from timeweave.protocol.coordinate.switches import Switches
 from timeweave.protocol.coordinate.throughput import Throughput
@@ -63,10 +61,8 @@ class Links:
         self._sent_bytes = self.frame_bytes.copy()  # the same, however short
         self._surge_bytes = np.zeros(count)  # that hosts have sent into it beyond its whole rate
         self.drain = np.zeros(count)  # the share of its allowance that is held back for its queue
-        self._is_bundle = (slack > 1) & switches.is_trunk
-        self._queues, self._silences = Queues(count), Silences(self._is_bundle)
-        self.blame = Blame(self._is_bundle, bundled=bool(slack.max() > 1))
-        self.probes, self._throughput = Probes(self._is_bundle), Throughput(count)
+        self.blame = Blame(count, has_bonds=bool(slack.max() > 1))
+        self.probes, self._throughput = Probes(count), Throughput(count)
         self._busy_rounds = np.zeros(count, np.int64)  # in a row, in which frames waited at it
         self._silent_s = np.zeros(count)  # for how long it has had blame, and no frame has crossed
         self._mending_s = np.zeros(count)  # in which connections across it may still be backed off
@@ -186,13 +182,6 @@ class Links:
             self._revive(np.array([link]))
             self._revive_switches(np.array([link]))
 
-    def restore(self, link: int) -> None:
-        """Something in this bundle is back. If more is amiss, frames will soon show that again."""
-        links = np.array([link, link ^ 1])
-        self._set_rates(links, np.maximum(self.nominal, self.rate)[links])
-        self.blame.clear(links)
-        self._throughput.rounds[links] = 0
-
     def _revive_switches(self, working: np.ndarray) -> None:
         """Their other links need no echoes of their own, since no crawling had silenced them."""
         links = np.setdiff1d(self.switches.revive(working), working)
@@ -235,12 +224,10 @@ class Links:
         own_s = self._sent_bytes * np.maximum(1 / self.rate - 1 / (self.usual * self.nominal), 0)
         waited_s = samples.delay_s - samples.along(np.add, own_s) - seen.noise_s
         waits = replace(samples, delay_s=waited_s)
-        parts_s = self._queues.divide(waits, patience_s, use) if self._is_bundle.any() else None
-        known = self._slow & (own_s > 0) & ~self._is_bundle
-        waiting = blame.learn(waits, patience_s, use, known, seen.took_s, parts_s)
-        # Some of a bundle's frames pass its queue.
+        known = self._slow & (own_s > 0)
+        waiting = blame.learn(waits, patience_s, use, known, seen.took_s)
+        # Some of a bond's frames pass its queue.
         standing_s = np.where(self._slack > 1, blame.usual_s, blame.least_s)
-        standing_s = np.where(self._is_bundle, self._queues.wait_s, standing_s)
         standing = (blame.level > 0) & (standing_s > tuning.STANDING * patience_s)
         waiting = np.where(deep, standing, waiting)
         # With no pace, a trunk that has only frames from a slow link merely passes on their delay.
@@ -265,7 +252,7 @@ class Links:
         visible = self._learn_healing(own_s, use, seen)
         self._learn_slowness(waits, patience_s, size, seen)
         self._refine_minor(waits, use)
-        self._press_bundles(use * (frames > 0), patience_s)
+        self._press_bonds(use * (frames > 0), patience_s)
         if len(undone := self.slump.undo(self.rate)):
             self._crawled_s[undone] = np.inf
         self._probe(use, frame_s, strained, visible, seen)
@@ -374,7 +361,6 @@ class Links:
         # At a shallow link, most of the queue waits in the hosts.
         queue_s += ~deep * waiting_bytes / max(self.rate[blame.busy].sum(), 1)
         kept_s = tuning.KEPT_QUEUES * np.maximum(tuning.BUSY_FRAMES * self.frame_s, frame_s)
-        kept_s /= 1 + self._is_bundle  # its wait has no part of the queues before and after it
         excess_s = np.maximum(queue_s - kept_s - blame.unused_s, 0)
         # News of a deep queue is as old as the queue is long, and a quicker drain would ring.
         # But frames should leave a slow link at once, so there that holds only for `pace_drain`.
@@ -416,7 +402,7 @@ class Links:
 
     def _learn_rates(self, links: np.ndarray, seen: Evidence) -> np.ndarray:
         """Returns whether each has refused its probe."""
-        windows = self._throughput.windows(links, self._is_bundle[links])
+        windows = self._throughput.windows(links)
         sent_s, byte_s, error, took_s, offered, doubt = windows
         rate, frame, blame = self.rate[links], self.frame_bytes[links], self.blame
         straggling = self._has_stragglers(seen)[links]
@@ -428,7 +414,7 @@ class Links:
         least = np.minimum(least, np.maximum(self.nominal, self.probes.offers)[links])
         # The file's rate is likely to be right, and an earlier estimate is not.
         margin = np.where(self._deep[links], tuning.DEEP_MARGIN, 1)
-        margin = np.where(self._slack[links] > 1, tuning.BUNDLE_MARGIN, margin)
+        margin = np.where(self._slack[links] > 1, tuning.BOND_MARGIN, margin)
         blur_s = blur_s * np.where(rate < self.nominal[links], tuning.REFINING, margin)
         quickest_s = np.subtract(byte_s, error * blur_s, where=error < np.inf, out=0 * doubt)
         quickest_s *= (1 - error * frame).clip(0)  # S is out by a frame or so
@@ -455,7 +441,6 @@ class Links:
         falls = delivered[worst] < short[links]
 
         found = np.maximum(1 / byte_s[worst], by_queue)
-        found = np.maximum(found, tuning.BUNDLE_FALL * rate * self._is_bundle[links])
         falls &= ~straggling | (2 * found > rate)
         exact = (
             busy
@@ -510,9 +495,6 @@ class Links:
         patience_s += blame.least_s * self._deep  # frames that crawl arrive in bunches
         patience_s += seen.unheard * tuning.SILENT_S  # that host may only have stalled
         died = blame.busy & (self._silent_s > patience_s) & ~self.dead
-        if self._is_bundle.any():
-            may_be, is_sure = self._silences.learn(frames, self.frame_bytes, seen)
-            died = died & may_be | is_sure & blame.busy & ~self.dead
         # A cable's other direction carries the acknowledgements, so it is of no use alone. But a
         # port that has begun to crawl is as silent as a dead one, and may be a host's only way.
         self.dead |= died | opposite(died & ~self.crawled) & silent & (
@@ -566,16 +548,13 @@ class Links:
         self._slow_both_ways |= self._slow & opposite(self._slow)
         self._slow_both_ways &= below & opposite(below)
 
-    def _press_bundles(self, use: np.ndarray, patience_s: np.ndarray) -> None:
-        """A slow bundle gains as late lanes leave its slow link, so it is raised until some are."""
+    def _press_bonds(self, use: np.ndarray, patience_s: np.ndarray) -> None:
+        """A slow bond gains as late lanes leave its slow cable, so it is raised until some are."""
         slow = (self._slack > 1) & (self.rate < self.nominal) & (self.blame.level == 0)
         is_full = use > tuning.TIGHT * (1 - tuning.SLOW_SPARE)
-        # Senders that held frames back may have made it fall, and then nothing need ever fill it.
-        press = np.where(is_full, 1, self._is_bundle * use**2 / 2)
-        links = np.flatnonzero(slow & (press > 0))
-        wait_s = np.where(self._is_bundle, self._queues.wait_s, self.blame.usual_s)
-        room = (1 - wait_s[links] / patience_s[links]).clip(0, 1)
-        rate = self.rate[links] * (1 + tuning.BUNDLE_RISE * room * press[links])
+        links = np.flatnonzero(slow & is_full)
+        room = (1 - self.blame.usual_s[links] / patience_s[links]).clip(0, 1)
+        rate = self.rate[links] * (1 + tuning.BOND_RISE * room)
         self._set_rates(links, np.minimum(rate, self.nominal[links]))
 
     def _learn_slowness(

@@ -18,7 +18,7 @@ class Members:
         self._count = self.summed(rate > 0)
         self.has_others, self.part = self._count > 1, rate / self.summed(rate).clip(1e-30)
         self._seen = np.zeros((5, len(rate)))  # units, losses, scouts, their waits, and the squares
-        self._missed = np.zeros(len(rate))  # scouts that should have crossed since anything did
+        self.missed = np.zeros(len(rate))  # scouts that should have crossed since anything did
         self.factor, self.is_losing = np.ones(len(rate)), np.zeros(len(rate), bool)
 
     def summed(self, by_link: np.ndarray) -> np.ndarray:
@@ -33,10 +33,10 @@ class Members:
         new = np.array([traced.total(it) for it in (*columns, wait**2 * traced.is_scout)])
         new *= np.bincount(doubted, minlength=len(self.part))
         is_silent = (new[0] + new[2] == 0) & (self.part > 0)
-        self._missed = (self._missed + self.summed(new[2]) / self._count.clip(1)) * is_silent
+        self.missed = (self.missed + self.summed(new[2]) / self._count.clip(1)) * is_silent
         self.factor[(self.factor == 0) & ~is_silent] = 1
-        is_cut = is_silent & is_silent[self._back] & (self._missed > 0)
-        self.factor[self._missed + self._missed[self._back] * is_cut > tuning.SURE_UNITS] = 0
+        is_cut = is_silent & is_silent[self._back] & (self.missed > 0)
+        self.factor[self.missed + self.missed[self._back] * is_cut > tuning.SURE_UNITS] = 0
 
         # Each bundle remembers about so many units, however quickly they are traced.
         self._seen *= np.exp(-self.summed(new[0]) / (tuning.TRACED_EACH * self._count.clip(1)))

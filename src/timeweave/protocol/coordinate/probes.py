@@ -30,9 +30,7 @@ class Outlook(NamedTuple):
 
 
 class Probes:
-    def __init__(self, is_bundle: np.ndarray) -> None:
-        link_count = len(is_bundle)
-        self._first = np.where(is_bundle, tuning.FIRST_BUNDLE_PROBE, tuning.FIRST_PROBE)
+    def __init__(self, link_count: int) -> None:
         self._share = np.zeros(link_count)  # that is offered on top
         self._base = np.zeros(link_count)  # the rate, when that was set
         self.rounds, self._frames = np.zeros((2, link_count))  # since then; the frames on top
@@ -97,7 +95,7 @@ class Probes:
 
         # A deep link risks only a queue, so it gets a frame a round. A shallow one is safe to try
         # in full, since frames leave it for their spares.
-        first = np.where(below, self._first, tuning.FIRST_PROBE_ABOVE)
+        first = np.where(below, tuning.FIRST_PROBE, tuning.FIRST_PROBE_ABOVE)
         bold = np.where(
             shallow, room * idle, np.minimum(frame_s / took_s, room.clip(0, 1)) * ~visible
         )

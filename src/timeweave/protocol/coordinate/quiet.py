@@ -33,5 +33,5 @@ class Quiet:
         # When a step ends, the others need new speeds.
         left = ((1 - flows["position"][paced]) / speeds).min(initial=np.inf) / round_s
         times = min(float(left), tuning.QUIET_TIMES, tuning.LONGEST_ROUND_S / round_s)
-        self.was_quiet = is_same and len(keys) > 0 and times > 2 and not links.is_restless
+        self.was_quiet = is_same and len(keys) > 0 and times > 2
         return times * self.was_quiet

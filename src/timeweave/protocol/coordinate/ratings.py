@@ -18,6 +18,7 @@ from timeweave.protocol.advice import UNIT, link_type
 from timeweave.protocol.coordinate.blame import opposite
 from timeweave.protocol.coordinate.bundles import bundle_rates, leaders_of
 from timeweave.protocol.coordinate.members import Members
+from timeweave.protocol.coordinate.outages import Outages
 from timeweave.protocol.coordinate.parallels import Parallels
 from timeweave.protocol.coordinate.units import Reading, Units
 from timeweave.protocol.fabric import Fabric
@@ -31,6 +32,7 @@ class Ratings:
         self._tail, self._leader = topology.tail, leaders_of(fabric)
         self._rate = bundle_rates(fabric) * fabric.efficiency
         self._members = Members(self._leader, topology.rate)
+        self.outages = Outages(topology)
         self._is_port = np.minimum(topology.tail, topology.head) < len(topology.hosts)
         self._others = Parallels(topology, np.arange(count), ~self._is_port).others
         self._rows: list[bytes] = []  # of the sample that is being gathered
@@ -92,12 +94,16 @@ class Ratings:
         self._judge_rates(seen, now)
         self._judge_losses(seen)
         died = self._judge_deaths(seen, now)
-        cleared = self._members.learn(units.only(units.rows["is_traced"]), self.doubted(now))
-        self._factor[self._leader[cleared]] = 1
+        traced = units.only(units.rows["is_traced"])
+        self._factor[self._leader[self._members.learn(traced, self.doubted(now))]] = 1
+        is_alive = (seen.units + seen.scouts) * ~self._members.has_others > 0
+        is_alive |= traced.total(~traced.is_lost) > 0
+        missed = self._members.missed + self._missed
+        self._clear(self.outages.learn(missed, is_alive, self._owed + self._members.missed > 0))
         self._is_full = seen.is_full & (seen.wait > tuning.LONG_WAIT)
         is_losing = seen.losses > np.sqrt(seen.doubts) * (tuning.SURE_DEVIATIONS - 1)
         self._doubted_s[seen.is_held_up | is_losing | (self._factor < 1) | (self._loss > 0)] = now
-        self._doubted_s[self._leader[self._members.factor < 1]] = now
+        self._doubted_s[self._leader[(self._members.factor < 1) | self.outages.links]] = now
         self._rows, self._links, self._reports[:], self._began_s = [], [], 0, now
         self._was_dead = dead.copy()
         self._sum_up()
@@ -105,7 +111,10 @@ class Ratings:
 
     def news(self, dead: np.ndarray) -> tuple[dict[int, float], dict[int, float]]:
         """The factors and the losses to tell the controllers, given the ports that are dead."""
-        factors = np.where(dead & self._is_port, 0, self._factors)
+        if self.outages.lost.any():
+            back = self.outages.revive(self._is_port & (self.told == 0) & ~dead)
+            dead = dead & ~self._clear(back)
+        factors = np.where(dead & self._is_port | self.outages.links, 0, self._factors)
         changed = np.flatnonzero(abs(factors - self.told) > tuning.LASTING_CHANGE * self.told)
         moved = np.flatnonzero(abs(self._losses - self._told_loss) > self._told_loss / 2)
         self.told[changed], self._told_loss[moved] = factors[changed], self._losses[moved]
@@ -113,6 +122,15 @@ class Ratings:
             dict(zip(changed.tolist(), factors[changed].round(3).tolist(), strict=True)),
             dict(zip(moved.tolist(), self._losses[moved].round(4).tolist(), strict=True)),
         )
+
+    def _clear(self, links: np.ndarray) -> np.ndarray:
+        """These are back with their switch."""
+        if links.any():
+            self._factor[self._leader[links]] = self._members.factor[links] = 1
+            self._members.missed[links] = self._missed[links] = self._owed[links] = 0
+            self._was_dead |= links
+            self._sum_up()
+        return links
 
     def _is_ripe(self, now: float) -> bool:
         """Without most of its senders' reports, a link would seem to carry too little."""
@@ -184,7 +202,7 @@ class Ratings:
     def _sum_up(self) -> None:
         """Until one of a bundle's links is named, each is taken to be as bad as the whole."""
         members, whole = self._members, self._factor[self._leader]
-        is_named = members.summed(members.factor < 1) > 0
+        is_named = members.summed((members.factor < 1) | self.outages.links) > 0
         self._factors = np.where(is_named & (whole > 0), members.factor, whole)
         loss, is_traced = self._loss[self._leader], members.summed(members.is_losing) > 0
         own = (members.is_losing * loss / members.part.clip(1e-9)).clip(0, 1)

@@ -82,7 +82,6 @@ class Wanted:
     """What the coordinator wants of a digest."""
 
     summed: bool = False  # one row for each link, since it must cross the network
-    bundled: bool = False
     watched: bytes | None = None  # the only links to count, if any
     sampled: float = 1.0
     held: dict[int, set[int]] = field(default_factory=dict)  # by host: its loads that may stay out
@@ -132,7 +131,7 @@ class Reporters:
         fresh, self.fresh = self.fresh, []
         latest = [host for host in fresh if host.lost >= 0]
         return Digest(
-            *(self._me, now, self.wanted.bundled),
+            *(self._me, now),
             self._heard(fresh, now),
             *self._seats(latest, now),
             *self._moves(now),
@@ -178,7 +177,7 @@ class Reporters:
         self._flows_s[doing.flow] = arrived_s
 
     def _named(self, links: np.ndarray) -> np.ndarray:
-        return leaders_of(self._fabric)[links] if self.wanted.bundled else links
+        return links if self._fabric.knows_routes else leaders_of(self._fabric)[links]
 
     def _heard(self, hosts: list[Reporter], now: float) -> bytes:
         most, rows = Counted.ALL if self.wanted.watched is None else Counted.WATCHED, []
@@ -189,9 +188,9 @@ class Reporters:
                 if doing.position < 1:
                     left_s = max(left_s, (1 - doing.position) / max(doing.speed, 1 / LONGEST_S))
             times_s = now - sent_s, host.heard_s - sent_s, report.round_trip_s, report.stall_s
-            state = left_s, frames.noise_s, frames.waiting_bytes, report.blind_share
+            state = left_s, frames.noise_s, frames.waiting_bytes
             flags: tuple[int, ...] = min(frames.counted, most), frames.lossy, bool(frames.units)
-            flags += report.strays, report.sprays, report.is_urgent
+            flags += report.strays, report.is_urgent
             rows.append((report.host, *times_s, *state, min(host.lost, MOST_LOST), *flags))
         return np.array(rows, HEARD).tobytes()
 
@@ -211,7 +210,7 @@ class Reporters:
                 claim = doing.standing or USUAL
                 rows.append((*what, doing.weight, *where, doing.dealt, *claim, *load))
         seats = np.array(rows, SEAT)
-        if not self.wanted.bundled or not any(loads):
+        if self._fabric.knows_routes or not any(loads):
             return seats.tobytes(), b"".join(loads)
         sizes, data = self._summed(loads)
         seats["load_bytes"] = np.minimum(seats["load_bytes"], sizes)
@@ -259,7 +258,7 @@ class Reporters:
             watched = np.frombuffer(self.wanted.watched, np.int32)
             kept = np.flatnonzero(np.isin(rows["link"], watched, kind="table"))
             rows, senders = rows.take(kept), senders[kept]
-        links = rows["link"] = self._named(rows["link"])
+        links = rows["link"]
         shared = distinct(links[self._fabric.topology.tail[links] != senders]).astype(np.int32)
         return (sum_counts(rows) if self.wanted.summed else rows).tobytes(), shared.tobytes()
 

@@ -62,7 +62,6 @@ class Roll:
         # Of each one's latest report, on the coordinator's clock; and when it last told of a stall.
         self.heard_s, self.sent_s, self.stalled_s = np.full((3, host_count), -inf)
         self.left_s = np.full(host_count, -1.0)  # until its timetables were then to end
-        self.blind_share = np.zeros(host_count)
         self.gatherer = np.full(host_count, -1)  # or the coordinator, if it reports directly
         self._me, self.direct_rounds = me, np.zeros(host_count, int)  # in a row, of its own
 
@@ -81,7 +80,7 @@ class Roll:
         self.heard_s[hosts] = heard_s = sent_s + heard["waited_s"]
         stalled = heard["stall_s"] > tuning.STALL_S
         self.stalled_s[hosts[stalled]] = heard_s[stalled]
-        self.left_s[hosts], self.blind_share[hosts] = heard["left_s"], heard["blind_share"]
+        self.left_s[hosts] = heard["left_s"]
         self.gatherer[hosts] = gatherers
         return switched
 

@@ -17,7 +17,6 @@ import numpy as np
 
 from timeweave.protocol import tuning
 
-LOSSY_MARGIN = 1.05  # for frames that a longer queue of the same bundle still holds
 COMMON_ERROR = 0.1  # the part of a frame's error that the others of its round share
 
 
@@ -97,8 +96,7 @@ class Throughput:
     def clear(self) -> None:
         self.rounds[:] = self._whole_rounds[:] = 0
 
-    def windows(self, links: np.ndarray, lossy: np.ndarray) -> Windows:
-        """Frames that were sent across a `lossy` link may never come, so only a count tells."""
+    def windows(self, links: np.ndarray) -> Windows:
         lengths = np.arange(1, self._whole_rounds[links].max(initial=1) + 1)[:, None]
         turns = (self._latest + 1 - lengths) % tuning.WINDOW_ROUNDS
         rounds = self._ring[turns, :, self._column[links]]
@@ -110,9 +108,6 @@ class Throughput:
         byte_s, error = _slopes(np.nan_to_num(place), exit_s, frames * valid * known)
         acknowledged = size / 2 - np.cumsum(size, axis=0)
         plain_s, _ = _slopes(acknowledged, exit_s, frames * valid)
-        byte_s = np.where(
-            lossy & (plain_s < np.inf), np.maximum(byte_s, plain_s / LOSSY_MARGIN), byte_s
-        )
         byte_s[~valid] = error[~valid] = np.inf
         offered, lost, took_s = np.cumsum(others, axis=1)
         doubt = tuning.LOST_REPORTS * lost.clip(0)

@@ -7,9 +7,7 @@ one of the receiver's `neighbours` instead.
 from __future__ import annotations
 
 from collections.abc import Callable, Mapping, Sequence
-from functools import partial
 from math import inf
-from random import Random
 
 import numpy as np
 
@@ -20,8 +18,6 @@ from timeweave.protocol.send.sending import Sending
 from timeweave.protocol.world import World
 
 STEER_GAP_S = 1.0
-TEST_GAP_S = 0.25
-TESTERS, PEERS_TRIED = 4, 8  # hosts that look for a route over a dead link in each gap
 
 
 def needs_routes(fabric: Fabric, avoided: set[int]) -> frozenset[int]:
@@ -44,12 +40,10 @@ class Rehash:
         self,
         world: World,
         paths: Paths,
-        revive: Callable[[list[int]], None],
         avoided: Callable[[], set[int]],
     ) -> None:
-        self._world, self._paths, self._revive, self._avoided = world, paths, revive, avoided
-        self._random = Random(paths.me)
-        self._tested_s = self._steered_s = self._looked_s = -inf
+        self._world, self._paths, self._avoided = world, paths, avoided
+        self._steered_s = self._looked_s = -inf
         self._basis: object = None
         self._lane_count, self._ignores_ports, self._spared = 0, False, frozenset[int]()
 
@@ -88,22 +82,3 @@ class Rehash:
             self._paths.neighbours.learn(
                 delays_s, ages_s, min(took_s / span_s, 1), span_s, dealer.choices, slow
             )
-
-    def test(self, slow: Mapping[int, float], peers: Sequence[int], now: float) -> None:
-        """Look for dead links to come back. A datagram cannot be aimed at one, but a lane can."""
-        dead = {link: 1.0 for link, left in slow.items() if not left}
-        if not dead or now < self._tested_s + TEST_GAP_S:
-            return
-        self._tested_s, fabric, me = now, self._paths.fabric, self._paths.me
-        if self._random.random() * len(peers) > TESTERS:
-            return
-        some = self._random.sample(peers, min(len(peers), PEERS_TRIED))
-        prices, across = fabric.prices(dead), []
-        assert prices is not None
-        for routes in (fabric.routes(me, peer) for peer in some if peer != me):
-            # A route through a dead switch has two such links.
-            across += list(routes[np.isin(prices[routes].sum(axis=1), (1, 2))])
-        if across:
-            route = fabric.table.route_of(self._random.choice(across))
-            links = [link for link in route if link in dead]
-            self._world.accepts(fabric.describe(route).way, partial(self._revive, links))
