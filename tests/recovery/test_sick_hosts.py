@@ -74,4 +74,5 @@ def test_a_job_that_stands_still_for_a_lost_rank_says_so(tmp_path):
         scene.launch(loses_rank_2)
         eventually(lambda: "It lacks rank 2" in command(scene.bed, "status"), 90)
         assert 'timeweave_job_waiting_seconds{name="default"}' in metrics(scene)
-        assert "It lacks rank 2" in command(scene.bed, "why").splitlines()[0]
+        now, _, costliest, *_ = command(scene.bed, "why").splitlines()
+        assert "It lacks rank 2" in now and "or the job waited for lost ranks (still)" in costliest

@@ -91,6 +91,7 @@ class Leader:
             health=self.health,
         )
         self.telemetry = Telemetry()
+        self.rendezvous.standstills.on_loss = self.telemetry.totals.lose
         self.surveys = Surveys()
         self.descriptions = Descriptions(cluster)
 

@@ -21,7 +21,7 @@ _CAUSES = {
     "stalls": "the agent on {where} was paused or starved",
     "links": "links were slow or dead, such as {where}",
     "planning": "first calls waited for their schedules",
-    "failure": "steps failed, and the job recovered",
+    "failure": "steps failed, or the job waited for lost ranks",
     "other": "steps took longer than their counts need, on links that were not known to be slow",
 }
 

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
+
 from cachetools import LRUCache
 from msgspec.structs import replace
 
@@ -9,6 +11,7 @@ from timeweave.control.groups.metrics.waits import STUCK_S
 from timeweave.model.membership import Membership
 from timeweave.remote.rendezvous import POLL_S, Join
 from timeweave.remote.telemetry import Wait, name_members
+from timeweave.remote.usage import Loss
 
 MAX_LAUNCHES = 8192
 TOLD_EVERY_S = 2.5 * POLL_S  # at least, for as long as one lasts
@@ -17,12 +20,14 @@ TOLD_EVERY_S = 2.5 * POLL_S  # at least, for as long as one lasts
 class Standstills:
     def __init__(self) -> None:
         self._waits: LRUCache[str, tuple[Wait, float]] = LRUCache(MAX_LAUNCHES)  # and when told
+        self.on_loss: Callable[[Loss], None] = lambda loss: None
 
     def note_peek(self, peek: Join, now_s: float) -> None:
         """A launch's first rank says whom it waits for, if anybody."""
         if peek.lacks:
             wait = Wait(peek.job, "", -1, "", peek.lacked_s, "lost ranks", list(peek.lacks))
             self._waits[peek.group] = wait, now_s
+            self.on_loss(Loss(peek.job, "failure", now_s - peek.lacked_s, now_s))
         else:
             self._waits.pop(peek.group, None)
 

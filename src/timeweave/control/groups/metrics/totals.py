@@ -9,7 +9,7 @@ from typing import get_args
 import numpy as np
 from cachetools import LRUCache, TTLCache
 
-from timeweave.remote.usage import BUSY, Cause, StepTimes, Usage
+from timeweave.remote.usage import BUSY, Cause, Loss, StepTimes, Usage
 
 MAX_JOBS, IDLE_S = 4096, 3600.0  # a job that has been idle for so long leaves the metrics
 REMEMBERED_SPANS = 256  # far more than one job reports between its hosts' heartbeats
@@ -62,13 +62,16 @@ class Totals:
             times.counts = Counter(times.counts) + Counter(new.counts)
             times.total_s += new.total_s
             times.planned_s += new.planned_s
-        for job, cause, began_s, ended_s in usage.losses:
-            self._job(job).lost[cause].add(began_s + offset_s, ended_s + offset_s)
+        for loss in usage.losses:
+            self.lose(loss, offset_s)
         for wiring, data in usage.links.items():
             records, known_s = np.frombuffer(data, BUSY), self.busy_s(wiring)
             busy_s = np.bincount(records["link"], records["busy_s"], len(known_s))
             busy_s[: len(known_s)] += known_s
             self._busy_s[wiring] = busy_s
+
+    def lose(self, loss: Loss, offset_s: float = 0.0) -> None:
+        self._job(loss.job).lost[loss.cause].add(loss.began_s + offset_s, loss.ended_s + offset_s)
 
     def busy_s(self, wiring: str) -> np.ndarray:
         """By link, up to the last that has been used."""
