@@ -1,6 +1,6 @@
 """What it costs for sums to give the same bits under any schedule.
 
-    python -m benchmarks.reproducible_sums [--racks 2] [--servers 2] [--ranks 4] [--torch] [SIZE...]
+    python -m benchmarks.reproducible_sums [--racks 2] [--servers 2] [--torch | --job] [SIZE...]
 
 A size is of one rank's input to a reduction, or of its tokens. Each call runs both ways in turn.
 """
@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import time
 from collections.abc import Callable
+from functools import partial
 
 import click
 import numpy as np
@@ -44,14 +45,17 @@ def plain_calls(group: timeweave.Group, length_bytes: int) -> Calls:
     }
 
 
-def torch_calls(group: timeweave.Group, length_bytes: int) -> Calls:
+def torch_calls(group: timeweave.Group, length_bytes: int, as_job: bool) -> Calls:
     import torch
     import torch.distributed as dist
 
     from timeweave.client.torch import experts
+    from timeweave.client.torch.backend import host_sums
+
+    host_sums.first_hosts = [group.hosts.index(host) for host in group.hosts]
 
     def either_way(call: Callable[[], object]) -> Callable[[bool], object]:
-        return lambda fixed: (torch.use_deterministic_algorithms(fixed), call())
+        return lambda fixed: (torch.use_deterministic_algorithms(fixed, warn_only=as_job), call())
 
     data, x, ids = map(torch.from_numpy, draw(group.rank, group.size, length_bytes))
     shard, count = data.chunk(group.size)[0].clone(), EXPERTS_A_RANK * group.size
@@ -77,12 +81,13 @@ def median_ms(group: timeweave.Group, call: Callable[[bool], object], steps: int
     return (1e3 * np.median(longest(group, taken_s).reshape(-1, 2), axis=0)).tolist()
 
 
-def be_rank(sizes: list[int], steps: int, uses_torch: bool, path: str) -> None:
-    with joined(uses_torch) as group:
+def be_rank(sizes: list[int], steps: int, way: str, path: str) -> None:
+    calls = plain_calls if way == "plain" else partial(torch_calls, as_job=way == "job")
+    with joined(way != "plain") as group:
         rows = [
             (name, format_size(size), *median_ms(group, call, steps))
             for size in sizes
-            for name, call in (torch_calls if uses_torch else plain_calls)(group, size).items()
+            for name, call in calls(group, size).items()
         ]
         report(group, path, rows)
 
@@ -93,7 +98,9 @@ def be_rank(sizes: list[int], steps: int, uses_torch: bool, path: str) -> None:
 @click.option("--servers", default=2)
 @click.option("--ranks", default=4, help="Of each server.")
 @click.option("--steps", default=5)
-@click.option("--torch", "uses_torch", is_flag=True, help="Go through PyTorch.")
+@click.option("--plain", "way", flag_value="plain", default=True, help="Use the plain client.")
+@click.option("--torch", "way", flag_value="torch", help="Go through PyTorch.")
+@click.option("--job", "way", flag_value="job", help="The same, in the order of a Job's sums.")
 @click.option("--as-rank", hidden=True)
 def main(
     sizes: tuple[str, ...],
@@ -101,19 +108,21 @@ def main(
     servers: int,
     ranks: int,
     steps: int,
-    uses_torch: bool,
+    way: str,
     as_rank: str | None,
 ) -> None:
     if as_rank:
         lengths = [parse_size(size) for size in sizes or ("16KiB", "256KiB", "1MiB")]
-        be_rank(lengths, steps, uses_torch, as_rank)
+        be_rank(lengths, steps, way, as_rank)
         return
     topology = leaf_spine(racks, servers, spines=2, ranks=ranks)
     rows = [
         (name, size, f"{usual:.1f}", f"{ordered:.1f}", f"{ordered / usual:.1f}x")
         for name, size, usual, ordered in launch(__spec__.name, topology, slowdown=1000)
     ]
-    click.echo(align([("call", "size", "in the network, ms", "in rank order, ms", "cost"), *rows]))
+    click.echo(
+        align([("call", "size", "in the network, ms", "in a fixed order, ms", "cost"), *rows])
+    )
 
 
 if __name__ == "__main__":

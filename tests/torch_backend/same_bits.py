@@ -14,6 +14,7 @@ import torch.distributed._functional_collectives as functional
 from torch.distributed import ReduceOp
 
 from timeweave.client.torch import experts
+from timeweave.client.torch.backend import host_sums
 from timeweave.client.torch.local import commons
 
 TOP_K, WIDTH = 6, 9
@@ -42,14 +43,23 @@ def in_order(terms, op=ReduceOp.SUM):
     return (total / len(terms) if op == ReduceOp.AVG else total).to(dtype)
 
 
+def by_teams(teams):
+    def summed(terms, op):
+        wide = terms.to(torch.promote_types(terms.dtype, torch.float32))
+        total = reduce(OPS[op], [reduce(OPS[op], wide[team]) for team in teams])
+        return (total / len(terms) if op == ReduceOp.AVG else total).to(terms.dtype)
+
+    return summed
+
+
 def check(found, expected):
     assert found.dtype == expected.dtype and torch.equal(found, expected)
 
 
-def check_reductions(group, block, dtype, op=ReduceOp.SUM):
+def check_reductions(group, block, dtype, op=ReduceOp.SUM, summed=in_order):
     me, count = group.rank(), group.size()
     inputs = draw(block, count, count * block, dtype=dtype)
-    own, whole = inputs[me], in_order(inputs, op)
+    own, whole = inputs[me], summed(inputs, op)
     shard, options = whole.chunk(count)[me], {"op": op, "group": group}
 
     dist.all_reduce(found := own.clone(), **options)
@@ -71,6 +81,22 @@ def check_reductions(group, block, dtype, op=ReduceOp.SUM):
         for part in (found := torch.empty(2, block, dtype=dtype)):
             dist.reduce_scatter_single(part, own, **options)
     check(found, shard.expand(2, -1))
+
+
+def check_a_jobs_sums():
+    """Their order follows the hosts that a `Job` began on, wherever the ranks are now."""
+    torch.use_deterministic_algorithms(True, warn_only=True)
+    host_sums.first_hosts, host_sums.LEAST_BYTES = [7, 2, 7, 2, 2], 2
+    summed, backward = by_teams([[0, 2], [1, 3, 4]]), dist.group.WORLD.split_group([4, 3, 2, 1, 0])
+    for dtype, op in (torch.float32, ReduceOp.SUM), (torch.bfloat16, ReduceOp.AVG):
+        check_reductions(dist.group.WORLD, 5000, dtype, op, summed)
+        check_reductions(backward, 50, dtype, op, by_teams([[0, 1, 3], [2, 4]]))
+    for length in 1, 7, 1001:  # some shards are short, or empty
+        dist.all_reduce(found := (inputs := draw(1, size, length))[rank].clone())
+        check(found, summed(inputs, ReduceOp.SUM))
+    torch.use_deterministic_algorithms(True)  # as the program, which gets rank order
+    check_reductions(dist.group.WORLD, 5000, torch.float32)
+    host_sums.first_hosts = ()
 
 
 def check_other_forms():
@@ -147,6 +173,7 @@ if one_host:  # an input that is too large for the memory that they share goes t
     dist.all_reduce(found := large * 3 ** one_host.rank(), group=one_host)
     check(found, in_order([large * 3**each for each in range(3)]))
 check_other_forms()
+check_a_jobs_sums()
 for tokens in 1, 300, 300:  # the routing takes one step, then two, then one
     for dtype, by_expert in (torch.float32, False), (torch.bfloat16, True):
         check_experts(tokens, dtype, by_expert)

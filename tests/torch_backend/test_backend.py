@@ -161,3 +161,7 @@ def test_a_frozen_rank_is_reported_in_30_s_though_the_timeout_is_30_minutes(bed,
         errors = [tmp_path / f"error{rank}" for rank in (0, 1, 3)]
         eventually(lambda: all(path.exists() and path.read_text() for path in errors), timeout_s=30)
     assert all("rank 2 on host b" in path.read_text() for path in errors)
+
+
+def test_shared_tensors_are_like_any_other(bed, tmp_path):
+    run(bed, tmp_path, [sys.executable, HERE / "shared_tensors.py"])

@@ -163,7 +163,8 @@ class Programs:
         """Raises InputError."""
         if len(outs) > 1:
             arguments.check_apart(outs)
-        given = Arguments(outs, datas, [], [], arguments.overlap(outs, datas))
+        overwrites = arguments.overlap(outs, datas) and not self._gathers_around(kind, outs, datas)
+        given = Arguments(outs, datas, [], [], overwrites)
         described: list[Hashable] = [kind, label, given.overwrites_input, *map(_describe, options)]
         for arrays, places in (outs, given.out_places), (datas, given.data_places):
             for array in arrays:
@@ -207,6 +208,16 @@ class Programs:
         with self._lock:
             self._idle, self._idle_count, self._idle_bytes = {}, 0, 0
         self._pool.clear()
+
+    def _gathers_around(
+        self, kind: Callable[..., None], outs: list[np.ndarray], datas: list[np.ndarray]
+    ) -> bool:
+        """Whether the input is its own block of the output, as in FSDP. Then it does not change."""
+        if kind is not Compiler.all_gather or len(outs) > 1:
+            return False
+        out, data = outs[0], datas[0]
+        is_there = data.ctypes.data == out.ctypes.data + self._ranks[0] * data.nbytes
+        return is_there and out.flags.c_contiguous and data.flags.c_contiguous
 
     def _take(self, key: Hashable, idle: list[Program]) -> Program:
         if len(idle) == 1:

@@ -17,13 +17,13 @@ import numpy as np
 
 from timeweave.client.buffers.arguments import check_reduction
 from timeweave.client.buffers.copying import Copy
+from timeweave.client.buffers.leases import Leases
 from timeweave.client.buffers.memory import locate
 from timeweave.client.collectives.calls import Calls
 from timeweave.client.collectives.programs import Compiler, TermStep, TokenStep, sum_order
 from timeweave.client.experts import arguments
 from timeweave.client.experts.arguments import describe
 from timeweave.client.experts.handle import Handle
-from timeweave.client.experts.leases import Leases
 from timeweave.client.experts.routing import Request, Router
 from timeweave.client.experts.rows import Grouping, Packing, as_rows, contribute, sum_type
 from timeweave.client.messages.route import without_reform

@@ -13,7 +13,7 @@ from typing import Any, NoReturn
 
 from timeweave.client.torch.options import NAME, Options
 
-__all__ = ["NAME", "Options", "register"]
+__all__ = ["NAME", "Options", "empty", "register"]
 
 OLDEST = (2, 13)
 
@@ -23,6 +23,16 @@ class _Plugins(dict[str, Any]):
 
     def keys(self) -> Any:
         return [name for name in self if name != NAME.upper()]
+
+
+def empty(*size: Any, dtype: Any = None) -> Any:
+    """Like `torch.empty`, but calls use the tensor and its contiguous views in place."""
+    import torch
+
+    from timeweave.client.torch.backend import shared
+
+    form = torch.empty(*size, dtype=dtype, device="meta")
+    return shared.empty(form.shape, form.dtype)
 
 
 def register() -> None:

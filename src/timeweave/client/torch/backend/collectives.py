@@ -20,6 +20,8 @@ from timeweave.client.collectives.calls import Calls
 from timeweave.client.collectives.programs import RankOrder
 from timeweave.client.group import Group
 from timeweave.client.session.pending import Receipt
+from timeweave.client.torch.backend import host_sums
+from timeweave.client.torch.backend.shared import empty_array
 from timeweave.client.torch.backend.tensors import BITWISE, blocks, one_dtype, pack, unpack
 from timeweave.client.torch.local.neighbours import Neighbours
 from timeweave.errors import InputError
@@ -55,7 +57,7 @@ class Part:
 
 
 class Collectives:
-    """Each method starts a call. Only an all-reduce by a bitwise op blocks."""
+    """Each method starts a call. Only a bitwise all-reduce and a sum by teams block."""
 
     def __init__(self, group: Group, start: Calls | Neighbours, ranks: Sequence[int]) -> None:
         """`ranks` has PyTorch's number for each of the group's ranks."""
@@ -65,6 +67,7 @@ class Collectives:
         self.is_in_order = list(ranks) == list(range(self.size))
         self.rank_order = RankOrder(self._places[rank] for rank in range(self.size))
         self.reproducible: Any = False  # for the next call, like the label of `start`
+        self.teams: host_sums.Teams = ()  # so are these
 
     def place(self, rank: int) -> int:
         """The group's own number for one of PyTorch's ranks."""
@@ -99,23 +102,32 @@ class Collectives:
     def reduce_scatter_several(
         self, shards: Row, wholes: Row, op: str, packed: bool = False
     ) -> Part:
+        if len(wholes) == 1 and self._is_by_teams(wholes[0]) and not packed:
+            if wholes[0].size != shards[0].size * self.size or wholes[0].dtype != shards[0].dtype:
+                raise InputError(f"the input must be {self.size} times the output, of one dtype")
+            return self._sum_by_teams(wholes[0], op, lambda total: unpack(total, shards))
         if len(wholes) == 1 and self.is_in_order and op not in BITWISE and not packed:
             return Part(self.start.reduce_scatter(shards[0], wholes[0], op, self.reproducible))
         return self.reduce_scatter(shards, self._block_rows(map(np.ascontiguousarray, wholes)), op)
 
     def all_reduce(self, outs: Row, datas: Row, op: str, packed: bool = False) -> Part:
         """With no `outs`, this rank only contributes. If it is `packed`, they may be narrower."""
-        if len(outs) == len(datas) == 1 and op not in BITWISE and not packed:
+        is_direct = len(outs) == len(datas) == 1 and not packed
+        if is_direct and op not in BITWISE and not self._is_by_teams(datas[0]):
             return Part(self.start.all_reduce(outs[0], datas[0], op, self.reproducible))
         length, dtype = _length(datas), one_dtype(datas)
-        if op not in BITWISE:
-            flat = pack(datas, np.empty(length, dtype))
-            pending = self.start.all_reduce(flat, flat, op, self.reproducible)
-            return Part(pending, lambda: unpack(flat, outs))
-        shard = np.empty(-(-length // self.size), dtype)
-        flat = pack(datas, np.empty(len(shard) * self.size, dtype))
-        self.reduce_scatter_several([shard], [flat], op).finish()
-        return self.all_gather_single(flat, shard).then(lambda: unpack(flat, outs))
+        shard = empty_array(-(-length // self.size), dtype)
+        total = empty_array(len(shard) * self.size, dtype)
+        if op in BITWISE:
+            self.reduce_scatter_several([shard], [pack(datas, total)], op).finish()
+        else:
+            flat = datas[0] if len(datas) == 1 else pack(datas, empty_array(length, dtype))
+            if not self._is_by_teams(flat):
+                out = total[:length].reshape(flat.shape)
+                pending = self.start.all_reduce(out, flat, op, self.reproducible)
+                return Part(pending, lambda: unpack(total, outs))
+            self._sum_by_teams(flat, op, lambda own: pack([own], shard)).finish()
+        return self.all_gather_single(total, shard).then(lambda: unpack(total, outs))
 
     def broadcast(self, buffer: np.ndarray, root: int) -> Part:
         return Part(self.start.broadcast(buffer, self.place(root)))
@@ -127,7 +139,7 @@ class Collectives:
         """Rows may differ in length; each is padded to the longest."""
         whole = self._matrix(out_rows, datas)
         alone = len(datas) == 1 and datas[0].size == whole.shape[1]
-        shard = datas[0] if alone else pack(datas, np.empty_like(whole[0]))
+        shard = datas[0] if alone else pack(datas, empty_array(whole.shape[1], whole.dtype))
 
         def deliver() -> None:
             for flat, row in zip(whole, self._by_place(out_rows), strict=True):
@@ -138,12 +150,16 @@ class Collectives:
     def reduce_scatter(self, outs: Row, data_rows: Sequence[Row], op: str) -> Part:
         """Rows may differ in length; each is padded to the longest."""
         whole = self._matrix(data_rows, outs)
-        for flat, row in zip(whole, self._by_place(data_rows), strict=True):
+        is_by_teams = self._is_by_teams(whole)
+        rows = data_rows if is_by_teams else self._by_place(data_rows)
+        for flat, row in zip(whole, rows, strict=True):
             pack(row, flat)
+        if is_by_teams:
+            return self._sum_by_teams(whole, op, lambda total: unpack(total, outs))
         if op in BITWISE:  # agents do not combine these, so each rank combines its own block
-            pending = self.start.all_to_all(terms := np.empty_like(whole), whole)
+            pending = self.start.all_to_all(terms := empty_array(whole.shape, whole.dtype), whole)
             return Part(pending, lambda: unpack(BITWISE[op].reduce(terms), outs))
-        shard = np.empty_like(whole[0])
+        shard = empty_array(whole.shape[1], whole.dtype)
         pending = self.start.reduce_scatter(shard, whole, op, self.reproducible)
         return Part(pending, lambda: unpack(shard, outs))
 
@@ -153,7 +169,8 @@ class Collectives:
         sides = self._by_place(out_rows), self._by_place(data_rows)
         outs, datas = (list(chain(*rows)) for rows in sides)
         dtype = one_dtype(outs + datas)
-        out, data = np.empty(_length(outs), dtype), pack(datas, np.empty(_length(datas), dtype))
+        out = empty_array(_length(outs), dtype)
+        data = pack(datas, empty_array(_length(datas), dtype))
         counts = [] if even else [[_length(row) for row in rows] for rows in sides]
         return Part(self.start.all_to_all(out, data, *counts), lambda: unpack(out, outs))
 
@@ -162,6 +179,20 @@ class Collectives:
 
     def scatter(self, outs: Row, data_rows: Sequence[Row], root: int) -> Part:
         return self.all_to_all(self._with_root(outs, root), self._at_root(data_rows, root))
+
+    def _is_by_teams(self, data: np.ndarray) -> bool:
+        is_large = bool(self.teams) and data.nbytes >= host_sums.LEAST_BYTES
+        return is_large and data.dtype.kind not in "iu"  # integers agree in any order
+
+    def _sum_by_teams(
+        self, data: np.ndarray, op: str, write: Callable[[np.ndarray], object]
+    ) -> Part:
+        """A reduce-scatter, whose last shards may be short. It blocks for its first step."""
+        job = host_sums.HostSum(self.teams, self.rank, data, op)
+        terms, *counts = job.inside_team()
+        self.all_to_all_single(terms, np.ascontiguousarray(data), *counts).finish()
+        second = job.between_teams(terms)
+        return self.all_to_all_single(*second).then(lambda: write(job.result(second[0])))
 
     def _rows(self, array: np.ndarray, counts: list[int] | None = None) -> list[Row]:
         """An array's block for each rank; equal ones, if there are no counts."""
@@ -189,7 +220,7 @@ class Collectives:
         listed, given = ([array.size for array in row] for row in (mine, own))
         if listed != given:
             raise InputError(f"this rank's place in the list has {listed} elements, not {given}")
-        return np.empty((self.size, max(map(_length, rows))), one_dtype([*chain(*rows), *own]))
+        return empty_array((self.size, max(map(_length, rows))), one_dtype([*chain(*rows), *own]))
 
 
 def subgroup_apart(

@@ -21,7 +21,7 @@ from torch import Tensor
 from torch._C._distributed_c10d import Backend
 
 from timeweave.client.group import Group
-from timeweave.client.torch.backend import sparse, terms
+from timeweave.client.torch.backend import shared, sparse, terms
 from timeweave.client.torch.backend.collectives import Collectives, Part, Row
 from timeweave.client.torch.backend.durations import Duration, as_timedelta
 from timeweave.client.torch.backend.launching import RELAUNCH_S, launch, relaunch, shrink
@@ -29,7 +29,7 @@ from timeweave.client.torch.backend.monitored_barrier import monitored_barrier
 from timeweave.client.torch.backend.runner import Runner
 from timeweave.client.torch.backend.tensors import Op, Reduction, split_counts, view, views
 from timeweave.client.torch.backend.terms import describe
-from timeweave.client.torch.interop import dispatcher
+from timeweave.client.torch.interop import dispatcher, fsdp
 from timeweave.client.torch.interop.compiling import never_compiled
 from timeweave.client.torch.interop.observers import Hook, Observers
 from timeweave.client.torch.options import NAME, priority_in
@@ -42,6 +42,7 @@ Method = Callable[..., Work]
 
 _DEFAULTS = dist.ReduceOptions()
 _ROOTED = frozenset({"broadcast", "reduce", "gather", "scatter"})
+_PLAIN_OPS = {"SUM": "sum", "AVG": "avg", "MIN": "min", "MAX": "max"}
 _FIELDS = {"op": "reduceOp", "root": "rootRank"}
 
 
@@ -103,15 +104,19 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         *given: Any,
         **named: Any,
     ) -> Work:
-        splits = list(map(index, output_split_sizes)), list(map(index, input_split_sizes))
+        opts, agreed = _options(given, named), describe("all_to_all", ((None, input.dtype),))
+        is_even = not (len(output_split_sizes) or len(input_split_sizes))
+        if is_even and (work := self._short_way("all_to_all", output, input, opts, agreed)):
+            return work
+        out_splits, in_splits = [*map(index, output_split_sizes)], [*map(index, input_split_sizes)]
 
-        def start(calls: Collectives, outs: Tensors, datas: Tensors) -> Parts:
+        def start(calls: Collectives, outs: Tensors, datas: Tensors) -> list[Part]:
             out, data = view(outs[0]), view(datas[0])
-            counts = split_counts(splits[0], out), split_counts(splits[1], data)
-            yield calls.all_to_all_single(out, data, *counts)
+            out_counts = split_counts(out_splits, out) if out_splits else None
+            in_counts = split_counts(in_splits, data) if in_splits else None
+            return [calls.all_to_all_single(out, data, out_counts, in_counts)]
 
-        agreed = describe("all_to_all", ((None, input.dtype),))
-        return self._run("all_to_all", [output], [input], _options(given, named), start, agreed)
+        return self._run("all_to_all", [output], [input], opts, start, agreed)
 
     @_call()
     def alltoall(
@@ -127,11 +132,14 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
     @_call()
     def all_gather_single(self, output: Tensor, input: Tensor, opts: Any = None) -> Work:
-        def start(calls: Collectives, outs: Tensors, datas: Tensors) -> Parts:
-            yield calls.all_gather_single(view(outs[0]), view(datas[0]))
+        def start(calls: Collectives, outs: Tensors, datas: Tensors) -> list[Part]:
+            return [calls.all_gather_single(view(outs[0]), view(datas[0]))]
 
+        fsdp.share_buffers()
         agreed = describe("all_gather", ((output.numel(), input.dtype),))
-        return self._run("all_gather", [output], [input], opts or _DEFAULTS, start, agreed)
+        opts = opts or _DEFAULTS
+        work = self._short_way("all_gather", output, input, opts, agreed)
+        return work or self._run("all_gather", [output], [input], opts, start, agreed)
 
     @_call(input_tensor="input_tensors")
     def allgather(self, output_tensors: Any, input_tensors: Any, *given: Any, **named: Any) -> Work:
@@ -172,7 +180,15 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
     @_call(outputTensor="output", inputTensor="input")
     def reduce_scatter_single(self, output: Tensor, input: Tensor, opts: Any = None) -> Work:
-        return self.reduce_scatter_single_coalesced([output], [input], opts)
+        def start(calls: Collectives, outs: Tensors, datas: Tensors) -> list[Part]:
+            by = Reduction(op, outs[0].dtype)
+            return [calls.reduce_scatter_several([view(outs[0])], [by.combined(datas)], by.name)]
+
+        opts = opts or _DEFAULTS
+        op = Op.of(opts.reduceOp)
+        agreed = describe("reduce_scatter", ((input.numel(), input.dtype),), op.kind)
+        work = self._short_sum("reduce_scatter", output, input, opts, agreed, op)
+        return work or self._run("reduce_scatter", [output], [input], opts, start, agreed)
 
     @_call(output="output_tensors", input="input_tensors")
     def reduce_scatter(
@@ -383,6 +399,12 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         self._runner, self._rank, self._size = new, rank, len(names)
         return self.barrier()
 
+    def supports_tensor_alloc(self, device: torch.device) -> bool:
+        return torch.device(device).type == "cpu"
+
+    def allocate_tensor(self, size: int, *, dtype: torch.dtype, device: torch.device) -> Tensor:
+        return shared.empty((size,), dtype)
+
     def get_group_store(self) -> dist.Store:
         return self._store
 
@@ -435,6 +457,22 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     def options(self) -> Backend.Options:
         return Backend.Options(NAME, self._runner.timeout)
 
+    def _short_way(
+        self, name: str, out: Tensor, data: Tensor, opts: Any, agreed: str, *options: Any
+    ) -> Work | None:
+        runner, observers = self._runner, self._observers
+        if observers.before or observers.after or not runner.takes_short_way(opts):
+            return None
+        return runner.short_way(name, out, data, agreed, *options)
+
+    def _short_sum(
+        self, name: str, out: Tensor, data: Tensor, opts: Any, agreed: str, op: Op
+    ) -> Work | None:
+        is_plain = op.kind in _PLAIN_OPS and data.dtype.is_floating_point
+        if not is_plain or torch.are_deterministic_algorithms_enabled():
+            return None
+        return self._short_way(name, out, data, opts, agreed, _PLAIN_OPS[op.kind])
+
     def _run(self, name: str, outs: Tensors, datas: Tensors, *rest: Any, **named: Any) -> Work:
         is_wrapped = dispatcher.is_wrapped(outs if datas is outs else [*outs, *datas])
         collective: Method = self._unwrapped if is_wrapped else self._runner.collective
@@ -473,15 +511,19 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     def _reduce(self, name: str, outs: Tensors, datas: Tensors, opts: Any, root: int = -1) -> Work:
         op = Op.of(opts.reduceOp)
 
-        def start(calls: Collectives, outs: Tensors, datas: Tensors) -> Parts:
+        def start(calls: Collectives, outs: Tensors, datas: Tensors) -> list[Part]:
             if name == "reduce":
                 calls.place(root)
             by = Reduction(op, datas[0].dtype)
             part = calls.all_reduce(views(outs[:1]), [by.combined(datas)], by.name, len(datas) > 1)
-            yield _copied(part, outs[:1], [[out] for out in outs[1:]])
+            return [_copied(part, outs[:1], [[out] for out in outs[1:]]) if outs[1:] else part]
 
         agreed = describe(name, terms.each(datas[:1]), op.kind, root)
-        return self._run(name, outs, datas, opts, start, agreed, op.is_bitwise, results=datas)
+        is_single = name == "all_reduce" and len(datas) == 1
+        work = is_single and self._short_sum(name, outs[0], datas[0], opts, agreed, op)
+        return work or self._run(
+            name, outs, datas, opts, start, agreed, op.is_bitwise, results=datas
+        )
 
 
 TENSOR_CALLS = [

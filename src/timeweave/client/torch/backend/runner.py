@@ -17,11 +17,11 @@ import torch
 from timeweave.client.buffers.arguments import RefusedCall
 from timeweave.client.group import Group
 from timeweave.client.messages.route import without_reform
-from timeweave.client.torch.backend import terms
+from timeweave.client.torch.backend import host_sums, terms
 from timeweave.client.torch.backend.alarms import Alarms
 from timeweave.client.torch.backend.collectives import Collectives, Part, subgroup_apart
 from timeweave.client.torch.backend.probes import Lookouts, SendProbe
-from timeweave.client.torch.backend.tensors import view
+from timeweave.client.torch.backend.tensors import plain_view, tensor_of, view
 from timeweave.client.torch.backend.timeouts import Timeouts
 from timeweave.client.torch.interop import dispatcher, exiting, through_cpp
 from timeweave.client.torch.interop.recorder import Log
@@ -69,6 +69,7 @@ class Runner:
         self.order = Order(most_open=1) if local else Order()
         self.calls = Collectives(group, local or copy(group.start), ranks)  # a copy, to label
         self._awaited = Collectives(group, local or copy(group.awaited), ranks)
+        self._has_short_way = self.calls.is_in_order and not (local or self._refuses_nan)
         self.rank = self.calls.rank
         self.names = [self.global_ranks[rank] for rank in ranks]
         self.lookouts = Lookouts(group)
@@ -139,13 +140,16 @@ class Runner:
         operands = Operands(outs, datas, sent[0] if sent else None)
         work = Work(self, operands, outs if results is None else results)
         timeout = opts.timeout
-        awaited = not opts.asyncOp and timeout <= UNSET
+        awaited = not (is_timed := timeout > UNSET) and not opts.asyncOp
         if self._local and len(datas) > 1 and len({data.dtype for data in datas}) > 1:
             blocks = True  # each dtype has a call, which waits for the one before
         checked = operands.datas if sent is None else Operands((), sent).datas
+        teams: host_sums.Teams = ()
         if ordered := name in REDUCTIONS and terms.must_be_ordered(datas):
             agreed += f", {terms.DETERMINISTIC}"
-
+            if teams := host_sums.teams_of(self.global_ranks):
+                agreed += " by host"
+                blocks = blocks or sum(data.nbytes for data in datas) >= host_sums.LEAST_BYTES
         agreed += self._phase
 
         def begin() -> list[Part]:
@@ -157,11 +161,11 @@ class Runner:
                 self._check_values(checked)
             calls = self._awaited if awaited else self.calls
             calls.start.label = agreed + self._among
-            calls.reproducible = ordered and calls.rank_order
-            return self.group._channel.as_one_call(partial(operands.apply, partial(start, calls)))
+            calls.reproducible, calls.teams = ordered and calls.rank_order, teams
+            return self.group._channel.as_one_call(partial(operands.apply, start, calls))
 
         try:
-            if timeout > UNSET:
+            if is_timed:
                 self.timeouts.limit(work, timeout)
             timeout = work.timeout or self.timeouts.of_group
             work.entry = self.log.record(name, datas or outs, timeout, work.thread)
@@ -177,8 +181,50 @@ class Runner:
         elif self._local:
             self._local.watch()
         if name in VERSIONED:
-            torch.autograd.graph.increment_version(outs)
+            torch._C._increment_version(outs)
         registry.register(work, operands.outs if results is None else operands.datas)
+        return work
+
+    def takes_short_way(self, opts: Any) -> bool:
+        """Whether a call with these options blocks, and nothing of PyTorch's is watching it."""
+        return (
+            self._has_short_way
+            and not opts.asyncOp
+            and opts.timeout <= UNSET
+            and not (self.nan_checks or self.group._channel.failure or entering.is_backends())
+            and not (torch._C._are_functorch_transforms_active() or registry.is_on())
+        )
+
+    @enters
+    def short_way(self, name: str, out: Any, data: Any, agreed: str, *options: Any) -> Work | None:
+        """`collective` and its wait, for the group's call of this name on one tensor each way.
+
+        It returns None, and does nothing, unless the tensors are plain and no call is unfinished.
+        """
+        if (target := plain_view(out)) is None:
+            return None
+        if (source := target if data is out else plain_view(data)) is None:
+            return None
+        outs = [tensor_of(target)]
+        datas = outs if data is out else [tensor_of(source)]
+        work, calls = Work(self, Operands.of_aliases(outs, datas), [out]), self._awaited.start
+
+        def begin() -> list[Part]:
+            work.entry = self.log.record(name, datas, self.timeouts.of_group, work.thread)
+            try:
+                calls.label = agreed + self._phase + self._among
+                return [Part(getattr(calls, name)(target, source, *options))]
+            finally:
+                work.entry.describe(outs, datas)
+
+        try:
+            if not self.order.start_alone(work, begin):
+                return None
+        except BaseException as error:
+            self._refuse(work, error)
+        if name in VERSIONED:
+            torch._C._increment_version([out])
+        work.join_as_waiter()
         return work
 
     @enters

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import ctypes
 import math
 from collections.abc import Iterable, Sequence
 from functools import cache, reduce
@@ -17,55 +18,72 @@ from timeweave.protocol.sums import StandardFloats
 
 BITWISE = {"band": np.bitwise_and, "bor": np.bitwise_or, "bxor": np.bitwise_xor}
 
-_KINDS = {int(kind): name for name, kind in ReduceOp.RedOpType.__members__.items()}
 _OPS = {name.upper(): name for name in ("sum", "avg", "min", "max", *BITWISE)}
 _OPS |= {"PREMUL_SUM": "sum", "PRODUCT": "prod"}
 _UFUNCS = {"sum": np.add, "prod": np.multiply, "min": np.minimum, "max": np.maximum, **BITWISE}
 _BOOLEAN_OPS = {"sum": "max", "bor": "max", "prod": "min", "band": "min"}
-_TYPES = {
-    **{getattr(torch, name): np.dtype(name).str for name in ("float16", "float32", "float64")},
-    **{getattr(torch, f"int{8 * width}"): np.dtype(f"i{width}").str for width in (1, 2, 4, 8)},
-    **{getattr(torch, f"uint{8 * width}"): np.dtype(f"u{width}").str for width in (1, 2, 4, 8)},
-    torch.bool: "|u1",
+_TYPES: dict[torch.dtype, np.dtype] = {
+    **{getattr(torch, name): np.dtype(name) for name in ("float16", "float32", "float64")},
+    **{getattr(torch, f"int{8 * width}"): np.dtype(f"i{width}") for width in (1, 2, 4, 8)},
+    **{getattr(torch, f"uint{8 * width}"): np.dtype(f"u{width}") for width in (1, 2, 4, 8)},
+    torch.bool: np.dtype(np.uint8),
 }
 
 
-class _Memory:
-    """Lends a tensor's memory to numpy.
+class _Memory(ctypes.c_char * (1 << 46)):  # type: ignore[misc]
+    """Lends a tensor's memory to numpy, which takes as much of it as the tensor spans.
 
     `Tensor.numpy()` would forbid resizing its storage for good, which is how FSDP frees weights.
     """
 
-    __slots__ = ("__array_interface__", "_tensor")
-
-    def __init__(self, tensor: torch.Tensor) -> None:
-        self._tensor, width, address = tensor, tensor.itemsize, tensor.data_ptr()
-        if not address and tensor.numel():
-            raise InputError(f"its {type(tensor).__name__} has no memory of its own")
-        self.__array_interface__ = {
-            "version": 3,
-            "shape": tensor.shape,
-            "typestr": _TYPES.get(tensor.dtype) or f"|V{width}",
-            "data": (address or 1, False),
-            "strides": None
-            if tensor.is_contiguous()
-            else tuple(width * n for n in tensor.stride()),
-        }
+    __slots__ = ("tensor",)
 
 
-def memory_of(tensor: torch.Tensor) -> np.ndarray:
+def memory_of(tensor: torch.Tensor, dtype: np.dtype | None = None) -> np.ndarray:
     """Its elements as they are stored, whatever they mean."""
     if not tensor.is_cpu or tensor.layout is not torch.strided:
         raise InputError(f"it takes dense CPU tensors, not {tensor.layout} on {tensor.device}")
-    return np.asarray(_Memory(tensor))
+    if not (address := tensor.data_ptr()) and tensor.numel():
+        raise InputError(f"its {type(tensor).__name__} has no memory of its own")
+    if dtype is None:
+        dtype = _TYPES.get(tensor.dtype, np.dtype(f"V{tensor.itemsize}"))
+    memory = _Memory.from_address(address or 1)
+    memory.tensor = tensor
+    if tensor.is_contiguous():
+        return np.ndarray(tensor.shape, dtype, memory)
+    return np.ndarray(tensor.shape, dtype, memory, 0, [dtype.itemsize * n for n in tensor.stride()])
 
 
 def view(tensor: torch.Tensor) -> np.ndarray:
     """Of a tensor that is no lazy view. A complex number becomes two real ones, on a new axis."""
-    array = memory_of(tensor)
-    if (dtype := tensor.dtype) in _TYPES:
-        return array
-    return view(torch.view_as_real(tensor)) if dtype.is_complex else array.view(_rare_type(dtype))
+    if (known := _TYPES.get(dtype := tensor.dtype)) is not None:
+        return memory_of(tensor, known)
+    if dtype.is_complex:
+        memory_of(tensor)  # which refuses what has none
+        return view(torch.view_as_real(tensor))
+    return memory_of(tensor, _rare_type(dtype))
+
+
+def plain_view(tensor: Any) -> np.ndarray | None:
+    """`view` for a contiguous tensor of a common type, on the CPU. None for anything else."""
+    if type(tensor) is not torch.Tensor or not tensor.is_cpu or tensor.layout is not torch.strided:
+        return None
+    dtype = _TYPES.get(tensor.dtype)
+    if dtype is None and tensor.dtype is torch.bfloat16:
+        dtype = _rare_type(torch.bfloat16)
+    if dtype is None or tensor.is_nested or tensor.is_neg() or not tensor.is_contiguous():
+        return None
+    if not (address := tensor.data_ptr()):
+        return None
+    memory = _Memory.from_address(address)
+    memory.tensor = tensor.data
+    return np.ndarray(tensor.shape, dtype, memory)
+
+
+def tensor_of(plain: np.ndarray) -> torch.Tensor:
+    """An alias of the tensor that `plain_view` was given, as that was then."""
+    memory: Any = plain.base
+    return memory.tensor
 
 
 @cache
@@ -91,14 +109,19 @@ class Op(NamedTuple):
 
     @staticmethod
     def of(op: ReduceOp) -> Op:
-        if (kind := _KINDS[int(op.op)]) != "PREMUL_SUM":
-            return Op(kind)
+        if (plain := _PLAIN_OPS[op.op.value]).kind != "PREMUL_SUM":
+            return plain
         factor = op.factor
-        return Op(kind, factor.detach().clone() if isinstance(factor, torch.Tensor) else factor)
+        return Op(
+            plain.kind, factor.detach().clone() if isinstance(factor, torch.Tensor) else factor
+        )
 
     @property
     def is_bitwise(self) -> bool:
         return _OPS.get(self.kind) in BITWISE
+
+
+_PLAIN_OPS = {int(kind): Op(name) for name, kind in ReduceOp.RedOpType.__members__.items()}
 
 
 class Reduction:
@@ -124,6 +147,8 @@ class Reduction:
 
     def combined(self, tensors: Sequence[torch.Tensor]) -> np.ndarray:
         """One operand that stands for them all. That of several 16-bit floats has 32 bits."""
+        if len(tensors) == 1 and self._factor is None:
+            return view(tensors[0])
         first, *rest = self.operands(tensors)
         if not rest:
             return first
@@ -134,10 +159,8 @@ class Reduction:
             return np.asarray(reduce(_UFUNCS[self.name], rest, first))
 
 
-def split_counts(splits: Sequence[int], array: np.ndarray) -> list[int] | None:
-    """PyTorch's splits count rows, and none means equal ones. Timeweave counts elements."""
-    if not splits:
-        return None
+def split_counts(splits: Sequence[int], array: np.ndarray) -> list[int]:
+    """PyTorch's splits count rows. Timeweave counts elements."""
     row = math.prod(array.shape[1:])
     return [rows * row for rows in splits]
 

@@ -18,7 +18,7 @@ from timeweave.client.experts.handle import Handle
 from timeweave.client.experts.rows import Grouping
 from timeweave.client.experts.starting import STEPS_IN_FLIGHT, PendingTokens
 from timeweave.client.group import Group
-from timeweave.client.torch.backend import terms
+from timeweave.client.torch.backend import shared, terms
 from timeweave.client.torch.backend.collectives import Collectives, Part
 from timeweave.client.torch.backend.runner import Runner
 from timeweave.client.torch.backend.tensors import view
@@ -223,13 +223,14 @@ def _rows(tensor: Tensor) -> np.ndarray:
 def _copied(
     rows: np.ndarray, dtype: torch.dtype, by: Grouping | None, out: Tensor | None
 ) -> Tensor:
-    """In PyTorch's own memory, which a schedule may free by resizing. It groups them as it goes."""
-    source = _as_integers(rows)
+    """It groups the rows as it goes. Large ones that need nothing stay where the agent put them."""
     if out is None:
         widths = [width * rows.itemsize // dtype.itemsize for width in rows.shape[1:]]
         count = len(rows if by is None else by.row)
-        out = torch.empty((count, *widths), dtype=dtype, device="cpu")
-    target = _as_integers(_rows(out))  # so that autograd sees no write
+        if by is None and rows.nbytes >= shared.LEAST_SHARED_BYTES and rows.flags.c_contiguous:
+            return shared.adopt(rows, (count, *widths), dtype)
+        out = shared.empty((count, *widths), dtype)
+    source, target = _as_integers(rows), _as_integers(_rows(out))  # so that autograd sees no write
     if by is None:
         target.copy_(source)
     else:

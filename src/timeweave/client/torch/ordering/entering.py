@@ -41,6 +41,7 @@ class _Thread(threading.local):
         frames = [frame for frame, _ in walk_stack(sys._getframe())]
         first = next(each for each in frames[::-1] if each.f_globals is not vars(threading))
         is_own = first.f_globals.get("__name__", "").startswith("timeweave.client.")
+        self.is_main = threading.get_ident() == threading.main_thread().ident
         self.is_backends = is_own and first.f_code.co_name.startswith("_")
 
 
@@ -83,9 +84,9 @@ def enters(method: F) -> F:
     @wraps(method)
     def inside(self: Any, *given: Any, **named: Any) -> Any:
         runner, outer = self.runner, _thread.inside
-        if not may_enter(runner):
+        if runner in outer or runner.pid != os.getpid():  # `may_enter`, on every call's path
             runner.refuse_entry()
-        due = threading.get_ident() == threading.main_thread().ident and gc.get_threshold()[0]
+        due = _thread.is_main and gc.get_threshold()[0]
         try:
             if due:  # 0 turns collections off. Turning them off here would starve other threads
                 gc.set_threshold(due + SPARE_OBJECTS)

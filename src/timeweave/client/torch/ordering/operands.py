@@ -69,17 +69,24 @@ class Footprint:
 class Operands:
     """`outs` and `datas` alias the caller's tensors, so it may point or reshape those anew."""
 
+    unawaited: tuple[Any, ...] = ()  # results of functional collectives, which may be open
+    _lazy: tuple[Tensor, ...] = ()  # conjugated or negated views, whose bytes are not their values
+
     def __init__(self, outs: Tensors, datas: Tensors, sent: Tensor | None = None) -> None:
         """`sent` is among the `outs` of a broadcast, but this rank only reads it."""
-        self.unawaited: list[Any] = []  # results of functional collectives, which may be open
         self._aliases: dict[int, Tensor] = {}
-        self._lazy: list[
-            Tensor
-        ] = []  # conjugated or negated views, whose bytes are not their values
-        self.outs = self._written = list(map(self._alias, outs))
-        self.datas = self.outs if datas is outs else list(map(self._alias, datas))
+        self.outs = self._written = [*map(self._alias, outs)]
+        self.datas = self.outs if datas is outs else [*map(self._alias, datas)]
         if sent is not None:
             self._written = [out for out in self.outs if out is not self._alias(sent)]
+
+    @classmethod
+    def of_aliases(cls, outs: list[Tensor], datas: list[Tensor]) -> Operands:
+        """For plain tensors that the program does not hold."""
+        operands = cls.__new__(cls)
+        operands.outs = operands._written = outs
+        operands.datas = datas
+        return operands
 
     @cached_property
     def written(self) -> Footprint:
@@ -96,13 +103,13 @@ class Operands:
     def clashes(self, other: Operands) -> bool:
         return self.written.meets(other.used) or self.used.meets(other.written)
 
-    def apply(self, start: Callable[[Tensors, Tensors], Iterable[Part]]) -> list[Part]:
-        """`start` gets the outputs and the inputs, with plain copies in place of lazy views."""
+    def apply(self, start: Callable[..., Iterable[Part]], *first: Any) -> list[Part]:
+        """`start` also gets the outputs and the inputs, with plain copies of lazy views."""
         if not self._lazy:
-            return list(start(self.outs, self.datas))
+            return [*start(*first, self.outs, self.datas)]
         plain = {id(view): view.resolve_conj().resolve_neg() for view in self._lazy}
         sides = ([plain.get(id(each), each) for each in side] for side in (self.outs, self.datas))
-        *first, last = start(*sides)
+        *earlier, last = start(*first, *sides)
         written = [out for out in self._written if id(out) in plain]
 
         def write_back() -> None:
@@ -110,7 +117,7 @@ class Operands:
                 for out in written:
                     out.copy_(plain[id(out)])
 
-        return [*first, last.then(write_back)]
+        return [*earlier, last.then(write_back)]
 
     def _alias(self, tensor: Any) -> Tensor:
         if (alias := self._aliases.get(key := id(tensor))) is None:
@@ -118,11 +125,11 @@ class Operands:
                 if not isinstance(tensor, Tensor):
                     raise InputError(f"it takes tensors, not {type(tensor).__name__}")
                 if hasattr(result := tensor, "trigger_wait"):
-                    self.unawaited += [] if result.completed else [result]
+                    self.unawaited += () if result.completed else (result,)
                     tensor = result.elem
             alias = self._aliases[key] = tensor if tensor.is_sparse else tensor.data
             if alias.is_conj() or alias.is_neg():
-                self._lazy.append(alias)
+                self._lazy += (alias,)
         return alias
 
 

@@ -126,6 +126,15 @@ class Order:
             usher.add(partial(self._drain, lane, backlog))
             self._backlogs[lane] = backlog
 
+    def start_alone(self, work: Work, start: Start) -> bool:
+        """`admit` and `submit` at once. False, with nothing done, if any call is unfinished."""
+        with self._lock:
+            if _unfinished.numbers or self._backlogs:
+                return False
+            _unfinished.add(work)
+            self._begin(work, start, None)
+        return True
+
     def join(self) -> None:
         """Block until every collective has ended."""
         with self._lock:

@@ -76,11 +76,12 @@ class _Carrier(Tensor):  # type: ignore[misc]
 _thread = _Thread()
 _entries: dict[Call, list[_Entry]] = {}  # of open calls
 _no_group = native.ProcessGroup(native.HashStore(), 0, 1)
+is_on = native._allow_inflight_collective_as_graph_input
 
 
 def register(work: Call, tensors: Iterable[Tensor]) -> None:
     """As PyTorch does for a backend that is written in C++."""
-    if native._allow_inflight_collective_as_graph_input():
+    if is_on():
         _put(work, _stored(tensors))
 
 
@@ -153,7 +154,7 @@ def _release(work: Call, entry: _Entry) -> None:
 @contextlib.contextmanager
 def _registering() -> Iterator[None]:
     """Only then does PyTorch put a call in, or take it out."""
-    before = native._allow_inflight_collective_as_graph_input()
+    before = is_on()
     try:
         native._set_allow_inflight_collective_as_graph_input(True)
         yield

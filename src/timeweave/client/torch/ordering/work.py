@@ -188,6 +188,14 @@ class Work(dist.Work):  # type: ignore[misc]
                 self.parts[-1].pending.join()
             self.settle()
 
+    def join_as_waiter(self) -> None:
+        """`join`, on a thread of the program's that will do nothing else meanwhile."""
+        try:
+            self.waiter = threading.get_ident()
+            self.join()
+        finally:
+            self.waiter = None
+
     def ends_within(self, timeout_s: float) -> bool:
         ended, deadline_s = Bell(), time.monotonic() + timeout_s
         self.when_done(ended.ring)
@@ -310,11 +318,7 @@ class Work(dist.Work):  # type: ignore[misc]
     def _wait(self, timeout: timedelta | None) -> None:
         if timeout and not self.ends_within(timeout.total_seconds()):
             self.time_out(timeout)
-        try:
-            self.waiter = threading.get_ident()
-            self.join()
-        finally:
-            self.waiter = None
+        self.join_as_waiter()
 
     def _wait_nested(self) -> None:
         """No other rank is left waiting if this gives up, so the group stays whole."""

@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import weakref
+from itertools import accumulate
 
 import numpy as np
 
 from timeweave.client.buffers.memory import allocate, is_shared
 from timeweave.client.buffers.pool import Spares
 
-MOST_SPARE = 8
+MOST_SPARE = 16
 ALIGNMENT_BYTES = 64
 
 
@@ -28,9 +29,7 @@ class Leases:
         self._spare: Spares[np.ndarray] = Spares(MOST_SPARE)
 
     def take(self, lengths: list[int]) -> list[np.ndarray]:
-        starts = np.cumsum(
-            [0] + [length + -length % ALIGNMENT_BYTES for length in lengths]
-        ).tolist()
+        starts = [0, *accumulate(length + -length % ALIGNMENT_BYTES for length in lengths)]
         memory = self._find(max(starts[-1], 1))
         lease = _Lease(memory)
         weakref.finalize(lease, self._spare.give, memory, len(memory)).atexit = False
@@ -39,7 +38,7 @@ class Leases:
 
     def _find(self, length: int) -> np.ndarray:
         # Lengths change at every call, and pages that nobody touches are free.
-        while (memory := self._spare.take(length, 16 * length + (1 << 20))) is not None:
+        while (memory := self._spare.take(length, 8 * length + (1 << 20))) is not None:
             if is_shared(memory):
                 return memory
         return allocate(2 << length.bit_length())

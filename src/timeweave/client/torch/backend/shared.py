@@ -1,0 +1,53 @@
+"""Tensors and arrays in memory that the agent uses in place, which saves a call two copies."""
+
+from __future__ import annotations
+
+import math
+import weakref
+from collections.abc import Sequence
+from functools import partial
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor, UntypedStorage
+
+from timeweave.client.buffers.leases import Leases
+from timeweave.client.buffers.memory import SMALL_BYTES
+
+LEAST_SHARED_BYTES = SMALL_BYTES // 4  # less is copied in the time that a lease takes
+
+_leases = Leases()
+
+
+def empty_array(shape: int | tuple[int, ...], dtype: np.dtype) -> np.ndarray:
+    length = (shape if isinstance(shape, int) else math.prod(shape)) * dtype.itemsize
+    if length < LEAST_SHARED_BYTES:
+        return np.empty(shape, dtype)
+    return _leases.take([length])[0].view(dtype).reshape(shape)
+
+
+def empty(shape: Sequence[int], dtype: torch.dtype) -> Tensor:
+    length = math.prod(shape) * dtype.itemsize
+    if length < LEAST_SHARED_BYTES or min(shape, default=0) < 0:
+        return torch.empty(shape, dtype=dtype, device="cpu")
+    return adopt(_leases.take([length])[0], shape, dtype)
+
+
+def adopt(array: np.ndarray, shape: Sequence[int], dtype: torch.dtype) -> Tensor:
+    """A tensor that owns a contiguous array's memory from now on. It is no view of another."""
+    storage = torch.from_numpy(array.reshape(-1).view(np.uint8)).untyped_storage()
+    storage.resize_ = partial(_resize, weakref.ref(storage))  # PyTorch refuses a subclass
+    return torch.empty(0, dtype=dtype, device="cpu").set_(storage, 0, tuple(shape))
+
+
+def _resize(reference: weakref.ref[Any], size: int) -> UntypedStorage:
+    """PyTorch cannot resize borrowed memory, but trainers free a tensor by resizing its storage."""
+    storage: Any = reference()
+    if not storage.resizable() and size != storage.nbytes():
+        borrowed = UntypedStorage(0, device="cpu")
+        storage._swap_data_ptr_(borrowed)  # which also swaps whether each is resizable
+        UntypedStorage.resize_(storage, size)
+        if kept := min(size, borrowed.nbytes()):
+            storage[:kept].copy_(borrowed[:kept])
+    return UntypedStorage.resize_(storage, size) if storage.resizable() else storage
