@@ -9,17 +9,22 @@ import _thread
 import contextlib
 import ctypes
 import fcntl
+import math
 import mmap
 import os
+import time
 import weakref
 
 import numpy as np
 
 from timeweave.agent.library import native
 from timeweave.errors import InputError
-from timeweave.machine import QUICKLY_FREED_BYTES, free_aside, memory_file
+from timeweave.machine import QUICKLY_FREED_BYTES, cores, free_aside, memory_file
 
 HUGE_PAGE_BYTES = mmap.PAGESIZE**2 // 8  # what one page of a page table spans
+PAGES_A_THREAD, PAGE_THREADS = 8, min(cores(), 8)  # eight pages take longer than a thread's start
+# A virtual machine can take seconds to find a GiB of new pages, which a long step can hide.
+PAGES_WAIT_S = 0.1
 
 _MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000
 _MADV_REMOVE, _MADV_POPULATE_WRITE, _MADV_COLLAPSE = 9, 23, 25
@@ -108,9 +113,18 @@ class Mapping:
         """Put these bytes in huge pages, where Linux can (from 6.1). Their values do not change.
 
         Each process that maps them then takes one fault for 512, and streams them faster.
+        Many pages are shared out among threads, which go on alone after `PAGES_WAIT_S`.
         """
-        page, end = offset // HUGE_PAGE_BYTES, -(-(offset + length) // HUGE_PAGE_BYTES)
-        while (page := self._enlarged.find(0, page, end)) >= 0:
+        pages = offset // HUGE_PAGE_BYTES, -(-(offset + length) // HUGE_PAGE_BYTES)
+        until_s = math.inf
+        with contextlib.suppress(RuntimeError):  # there is no thread to be had
+            for _ in range(min(self._enlarged.count(0, *pages) // PAGES_A_THREAD, PAGE_THREADS)):
+                _thread.start_new_thread(self._enlarge, (*pages, math.inf))
+                until_s = time.monotonic() + PAGES_WAIT_S
+        self._enlarge(*pages, until_s)
+
+    def _enlarge(self, page: int, end: int, until_s: float) -> None:
+        while time.monotonic() < until_s and (page := self._enlarged.find(0, page, end)) >= 0:
             address, self._enlarged[page] = self.address + page * HUGE_PAGE_BYTES, 1
             if not _libc.madvise(address, mmap.PAGESIZE, _MADV_POPULATE_WRITE):  # it needs one
                 _libc.madvise(address, HUGE_PAGE_BYTES, _MADV_COLLAPSE)
