@@ -16,6 +16,7 @@ import pytest
 import timeweave
 from tests.client.ranks import Job, everywhere, same_bits, succeed, values
 from timeweave.agent.mapping import Mapping
+from timeweave.client.experts import short
 from timeweave.client.session.ledger import Ledger
 from timeweave.model.schedule_file import decode_schedule
 from timeweave.model.topology import Host, Link, Switch, Topology
@@ -41,6 +42,12 @@ def bed(tmp_path_factory):
 def groups(bed):
     with Job(bed, RANKS).groups() as connected:
         yield connected
+
+
+@pytest.fixture(autouse=True)
+def on_trees(monkeypatch):
+    """However few the rows are. test_short_experts.py has the calls that are short."""
+    monkeypatch.setattr(short, "SHORT_BYTES", -1)
 
 
 def fetch(bed, version):
@@ -371,6 +378,6 @@ def test_rows_do_not_wait_for_their_buffer_to_grow(bed, monkeypatch):
 
 def test_the_reform_gives_no_result_of_a_call_that_does_not_count():
     tokens = Ledger(5)
-    tokens.unreturned = {7: ["held, but not committed"], 8: []}
+    tokens.unreturned = {7: lambda: "held, but not committed", 8: lambda: None}
     assert Ledger.result_up_to(tokens, 6) is None
     assert Ledger.result_up_to(tokens, 7) == "held, but not committed"

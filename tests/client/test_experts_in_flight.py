@@ -20,6 +20,7 @@ from tests.client.test_experts import (  # noqa: F401
     draw,
     groups,
     interrupting,
+    on_trees,
     pytestmark,
 )
 from tests.waiting import eventually

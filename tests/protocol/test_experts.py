@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from tests.simulation.experts import token_words, whole_routing
-from timeweave.client.experts.reference import reference_combine
+from timeweave.client.experts.reference import on_trees
 from timeweave.errors import InputError, TimeweaveError
 from timeweave.model.routing import NO_TOKEN, Routing
 from timeweave.protocol.exchange.experts import layout
@@ -153,9 +153,7 @@ def combined(rng, job, dtype, width):
     scratch = run(rng, job, (width * dtype.itemsize, 0, dtype.name), results, outs)
     workload = SimpleNamespace(experts=True, ranks=job.ranks, hosts=job.ranks, domains=job.domains)
     ids = np.split(job.ids, job.starts)
-    right = reference_combine(
-        SimpleNamespace(workload=workload), ids, results, num_experts=len(ids)
-    )
+    right = on_trees(SimpleNamespace(workload=workload), ids, results, num_experts=len(ids))
     assert [out.tobytes() for out in outs] == [each.tobytes() for each in right]
     return results, np.concatenate(outs), scratch
 

@@ -8,7 +8,7 @@ from itertools import chain
 import numpy as np
 
 from tests.simulation.job import Job, StepData
-from timeweave.client.experts.reference import reference_combine
+from timeweave.client.experts.reference import on_trees
 from timeweave.model.experts import Experts, Rule
 from timeweave.model.routing import ROUTED_AT, Routing, busiest_host
 from timeweave.model.workload import Workload
@@ -88,7 +88,7 @@ class TokenJob(Job):
 
     def expected(self, step: StepData) -> list[np.ndarray]:
         schedule = self.network.controller.versions[step.version].schedule
-        return step.right or reference_combine(schedule, step.ids, step.data, num_experts=self.size)
+        return step.right or on_trees(schedule, step.ids, step.data, num_experts=self.size)
 
     def rank_call(self, number: int, step: StepData, rank: int) -> RankCall:
         data, out = (each[rank].reshape(-1).view(np.uint8).data for each in (step.data, step.out))

@@ -279,6 +279,14 @@ class Compiler:
         self._label, self.program.preliminary = label, True
         self.all_gather()
 
+    def gather_rows(self, label: str) -> None:
+        self._label = label
+        self.all_gather()
+
+    def return_rows(self, label: str) -> None:
+        self._label = label
+        self.all_to_all(None, None)
+
     def send_routing(self, label: str, out_counts: np.ndarray, in_counts: np.ndarray) -> None:
         self._label, self.program.preliminary, self.program.reusable = label, True, False
         self._step(

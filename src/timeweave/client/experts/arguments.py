@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import operator
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 from typing import Any
 
@@ -26,6 +26,7 @@ class Placement:
 
     size: int
     ranks: np.ndarray  # of each expert, and last `size`, which an id of -1 finds
+    _ids: dict[tuple[int, np.dtype], np.ndarray] = field(default_factory=dict)
 
     @property
     def count(self) -> int:
@@ -41,14 +42,18 @@ class Placement:
 
     def ids_for(self, rank: int, dtype: np.dtype) -> np.ndarray:
         """What each id, and last -1, becomes on this rank."""
-        return np.where(self.ranks == rank, np.arange(len(self.ranks)), -1).astype(dtype)
+        if (ids := self._ids.get((rank, dtype))) is None:
+            ids = np.where(self.ranks == rank, np.arange(len(self.ranks)), -1).astype(dtype)
+            self._ids[rank, dtype] = ids
+        return ids
 
     def experts_of(self, rank: int) -> np.ndarray:
         return np.flatnonzero(self.ranks == rank)
 
 
 def read_placement(num_experts: Any, placement: Any, size: int) -> Placement:
-    require(size <= MAX_RANKS, f"the group has {size:,} ranks, and the limit is {MAX_RANKS:,}")
+    if size > MAX_RANKS:
+        raise InputError(f"the group has {size:,} ranks, and the limit is {MAX_RANKS:,}")
     if placement is None:
         require(num_experts is not None, "give num_experts, or a placement")
         return _in_blocks(_read_count(num_experts), size)
@@ -69,7 +74,8 @@ def _read_count(value: Any) -> int:
         count = operator.index(value)
     except TypeError:
         raise InputError(f"num_experts is {value!r}, not an integer") from None
-    require(0 < count <= MAX_EXPERTS, f"num_experts is {count}, not from 1 to {MAX_EXPERTS:,}")
+    if not 0 < count <= MAX_EXPERTS:
+        raise InputError(f"num_experts is {count}, not from 1 to {MAX_EXPERTS:,}")
     return count
 
 

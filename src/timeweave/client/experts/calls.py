@@ -21,7 +21,7 @@ from timeweave.client.buffers.leases import Leases
 from timeweave.client.buffers.memory import locate
 from timeweave.client.collectives.calls import Calls
 from timeweave.client.collectives.programs import Compiler, TermStep, TokenStep, sum_order
-from timeweave.client.experts import arguments
+from timeweave.client.experts import arguments, short
 from timeweave.client.experts.arguments import describe
 from timeweave.client.experts.handle import Handle
 from timeweave.client.experts.routing import Request, Router
@@ -64,6 +64,7 @@ class Outcome:
 
     in_flight: bool
     made: list[Any] = field(default_factory=list)  # its result is the last, once the rows are held
+    make: Callable[[], Any] | None = None  # in a short call, whose result is made on demand
     inputs: Arrays = field(default_factory=list)  # those that it reads after its first step
     handle: Handle | None = None
     receipts: list[Receipt] = field(default_factory=list)  # of its routing steps
@@ -72,11 +73,17 @@ class Outcome:
         """Given the receipt of its last step, which moved the rows, so its version comes first."""
         assert self.handle
         self.handle.receipt = joined([receipt, *reversed(self.receipts)], receipt.step)
-        return self.made[-1]
+        return self.held()
+
+    def held(self) -> Any:
+        """Its result, or None if that could not be made. Its last step must have been held."""
+        if self.make and not self.made:
+            self.made.append(self.make())
+        return self.made[-1] if self.made else None
 
     def add_to(self, error: BaseException | None) -> None:
         if isinstance(error, OutcomeUnknown):
-            error.hold(error._doubt, self.made[-1] if self.made else None, is_early=True)
+            error.hold(error._doubt, self.held(), is_early=True)
 
 
 class Next(NamedTuple):
@@ -124,6 +131,7 @@ class TokenCalls:
     def __init__(self, calls: Calls, hosts: tuple[str, ...], ranks: tuple[int, ...]) -> None:
         self._calls, self._size, self._ranks = calls, len(hosts), ranks
         self._router, self._leases = Router(hosts, ranks), Leases()
+        self._dispatches = 0  # that have had a routing of their own
         self.routing: Pending | None = None  # it ends once the latest dispatch in flight is routed
 
     def call(self, method: Callable[..., Steps], *arguments: Any) -> Any:
@@ -145,7 +153,7 @@ class TokenCalls:
         finally:  # else an error would keep it, and its buffers, until a garbage collection
             steps.close()
         if channel.seat.identity.can_reform:
-            channel.ledger.unreturned[channel.ledger.numbered + 1] = outcome.made
+            channel.ledger.unreturned[channel.ledger.numbered + 1] = outcome.held
         try:
             return outcome.result(start_step(self._calls, step.request).wait())
         except OutcomeUnknown as unknown:
@@ -193,39 +201,45 @@ class TokenCalls:
             raise InputError(f"weights has {width} columns, but a token chooses {top_k} experts")
         packing = Packing(xs, sides)
         _check_row(packing.whole_bytes)
-        rows = xs if all(map(locate, xs)) else self._lease_rows(lengths, xs[0])
-        staging = Copy([] if rows is xs else list(zip(rows, xs, strict=True)))
-        staging.start(first=0 if outcome.in_flight else 1)  # it goes on while the routing travels
-        packed, outcome.inputs = packing.sides(), xs
+        outcome.inputs, rows, staging = xs, xs, None
+        if not short.is_short(self._size, max(lengths), packing.whole_bytes):
+            rows, staging = self._stage(xs, outcome)  # it goes on while the routing travels
+        packed, age = packing.sides(), self._age(handle)
         if handle is None:
             routed = f"dispatch: {label}, to {describe(ids[0])} of {table.name}"
             routed += ", by expert" if by_expert else ""
             # The rows' own ids will replace these, in the type that the caller uses.
             blank = np.empty((0, top_k), ids[0].dtype if ids[0].dtype.kind == "i" else int)
+            number = self._dispatches = self._dispatches + 1
             found = yield from self._router.route(sides["ids"], table, routed, layer.flags)
             outcome.receipts = found.receipts
             handle = Handle(
                 receipt=found.receipts[0],
                 maker=self,
                 step=found.receipts[0].step,
-                routing=found.routing,
+                number=number,
+                routed=found,
                 placement=table,
                 ranks=self._ranks,
                 in_lists=isinstance(x, list | tuple),
                 by_expert=bool(by_expert),
                 token_counts=lengths,
-                row_counts=found.row_counts,
                 ids=[blank] * count,
-                flags=found.flags,
-                targets=found.targets,
-                count_sources=found.count_sources,
                 source_order=layer.source_order,
                 alignment=layer.alignment,
             )
+        if self._is_short(handle, packing.whole_bytes):
+            datas = short.gathered(packing, xs, packed, handle.routed.most)
+            outs = [np.empty((self._size * len(it), it.shape[1]), np.uint8) for it in datas]
+            outcome.make = partial(_selected, handle, packing, outs, layer)
+            label = _short_label(outcome, handle, f"dispatch: {label}", age, layer.purpose)
+            return Request(Compiler.gather_rows, outs, datas, (label,))
+        if not staging:
+            rows, staging = self._stage(xs, outcome)
         datas = [each.reshape(-1).view(np.uint8) for each in rows]
         staging.finish()
         outs = self._leases.take([each * packing.whole_bytes for each in handle.row_counts])
-        finish = partial(_received, handle, packing, outs, layer)
+        finish = partial(_unpacked, handle, packing, outs, layer)
         ending = _ending(outcome, handle, label, layer.purpose, finish)
         step = _token_step(handle, "dispatch", packing.row_bytes, packed, *ending)
         return Request(Compiler.move_tokens, outs, datas, (step,))
@@ -250,6 +264,7 @@ class TokenCalls:
         like = np.empty((0, width), sum_type(dtype) if wide else dtype)
         _check_row(row_bytes := width * like.itemsize)
 
+        is_short = short.is_short(self._size, handle.routed.most, row_bytes)
         terms = rows
         if factors or handle.groupings[0] or like.dtype != dtype:
             terms = self._lease_rows(handle.row_counts, like)
@@ -258,10 +273,20 @@ class TokenCalls:
         manner = "wide " * (like.dtype != dtype) + "weighted " * (factors is not None)
         label = f"{manner}rows of {describe(rows[0])}"
 
-        if reproducible and dtype.kind not in "iu":  # integers agree in any order
+        is_float = dtype.kind not in "iu"  # integers agree in any order
+        order, is_ordered = sum_order(reproducible), is_float and bool(reproducible)
+        if self._is_short(handle, row_bytes):
+            room = self._size * handle.routed.most
+            datas = [short.spread(*each, room) for each in zip(terms, handle.places, strict=True)]
+            outs = [np.empty_like(each) for each in datas]
+            outcome.make = partial(_summed_shortly, handle, outs, dtype, order)
+            label = "reproducible " * is_ordered + f"combine of {label}"
+            label = _short_label(outcome, handle, label, self._age(handle), purpose)
+            return Request(Compiler.return_rows, outs, datas, (label,))
+        if is_ordered or (is_short and is_float):
             expected = np.array([each.counts for each in handle.terms])
             outs = self._lease_rows(expected.sum(axis=1).tolist(), like)
-            finish = partial(_summed_in_order, handle, outs, dtype, sum_order(reproducible))
+            finish = partial(_summed_in_order, handle, outs, dtype, order)
             ending = _ending(outcome, handle, f"reproducible combine of {label}", purpose, finish)
             back = TermStep(handle.source_counts * width, expected * width, *ending)
             return Request(Compiler.return_terms, outs, terms, (back,))
@@ -269,6 +294,22 @@ class TokenCalls:
         ending = _ending(outcome, handle, label, purpose, partial(_rounded, handle, outs, dtype))
         step = _token_step(handle, "combine", row_bytes, [_NO_SIDES] * count, *ending)
         return Request(Compiler.move_tokens, outs, terms, (step,))
+
+    def _is_short(self, handle: Handle, row_bytes: int) -> bool:
+        """The same on every rank."""
+        routed = handle.routed
+        return routed.all_targets is not None and short.is_short(self._size, routed.most, row_bytes)
+
+    def _age(self, handle: Handle | None) -> int:
+        """It names a handle as its step does, but is the same in each round of a program's loop."""
+        return self._dispatches - handle.number if handle else 0
+
+    def _stage(self, xs: Arrays, outcome: Outcome) -> tuple[Arrays, Copy]:
+        """The rows in shared memory, and the copy to there, which has begun."""
+        rows = xs if all(map(locate, xs)) else self._lease_rows([*map(len, xs)], xs[0])
+        staging = Copy([] if rows is xs else list(zip(rows, xs, strict=True)))
+        staging.start(first=0 if outcome.in_flight else 1)
+        return rows, staging
 
     def _check(self, handle: Any) -> None:
         if not isinstance(handle, Handle):
@@ -290,12 +331,24 @@ def _ending(
     return label, lambda: made.append(finish())
 
 
+def _short_label(outcome: Outcome, handle: Handle, label: str, age: int, purpose: str) -> str:
+    outcome.handle = handle
+    return f"{label}, routed {age} dispatches ago{purpose and ', '}{purpose}"
+
+
+def _summed_shortly(handle: Handle, outs: Arrays, dtype: np.dtype, order: Sequence[int]) -> Any:
+    parts, size = zip(outs, handle.routed.targets, strict=True), handle.placement.size
+    return _rounded(handle, [short.summed(*each, size, order) for each in parts], dtype)
+
+
 def _summed_in_order(handle: Handle, outs: Arrays, dtype: np.dtype, order: Sequence[int]) -> Any:
     parts = zip(handle.terms, outs, handle.token_counts, strict=True)
     return _rounded(handle, [terms.sum(out, tokens, order) for terms, out, tokens in parts], dtype)
 
 
 def _rounded(handle: Handle, sums: Arrays, dtype: np.dtype) -> Any:
+    if sums[0].dtype == dtype:
+        return handle.given(sums)
     with StandardFloats():
         return handle.given([each.astype(dtype, copy=False) for each in sums])
 
@@ -308,10 +361,19 @@ def _token_step(
     return TokenStep(kind, routing, sides, *rest)
 
 
-def _received(
-    handle: Handle, packing: Packing, outs: Arrays, layer: Layer
-) -> tuple[Any, Any, Any, Handle]:
+def _unpacked(handle: Handle, packing: Packing, outs: Arrays, layer: Layer) -> Any:
     parts = [packing.unpack(*each) for each in zip(outs, handle.row_counts, strict=True)]
+    return _received(handle, parts, layer)
+
+
+def _selected(handle: Handle, packing: Packing, outs: Arrays, layer: Layer) -> Any:
+    parts = [packing.select(*each) for each in zip(outs, handle.places, strict=True)]
+    return _received(handle, parts, layer)
+
+
+def _received(
+    handle: Handle, parts: list[dict[str, Any]], layer: Layer
+) -> tuple[Any, Any, Any, Handle]:
     for index, (got, rank) in enumerate(zip(parts, handle.ranks, strict=True)):
         if (ids := got.get("ids")) is not None:
             handle.ids[index] = handle.placement.ids_for(rank, handle.ids[index].dtype)[ids]

@@ -2,14 +2,16 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property
 from typing import Any
 
 import numpy as np
 
+from timeweave.cached import cached_property
+from timeweave.client.experts import short
 from timeweave.client.experts.arguments import Placement
+from timeweave.client.experts.routing import Routed
 from timeweave.client.experts.rows import Grouping, Terms, reordered
 from timeweave.client.session.pending import Receipt
 from timeweave.model.routing import Routing
@@ -26,17 +28,14 @@ class Handle:
     # The rest is for the group's own use. Lists go by the process's ranks.
     maker: object
     step: int  # which tells it from every other handle, on every rank
-    routing: Routing | None  # in the process that holds its host's first rank
+    number: int  # among its maker's dispatches, which does so too
+    routed: Routed
     placement: Placement
     ranks: tuple[int, ...]
     in_lists: bool
     by_expert: bool
     token_counts: list[int]
-    row_counts: list[int]
     ids: list[np.ndarray]  # of the received rows
-    flags: int  # of a layer above: those that any rank passed to the dispatch
-    targets: list[np.ndarray]  # the rank of each choice of each own token
-    count_sources: Callable[[], np.ndarray]
     source_order: Sequence[int]  # of the rows, if a layer above numbers the ranks in its own way
     alignment: int  # each expert's rows are padded to a multiple of it
 
@@ -45,6 +44,25 @@ class Handle:
 
     def __deepcopy__(self, memo: object) -> Handle:
         return self
+
+    @property
+    def row_counts(self) -> list[int]:
+        return self.routed.row_counts
+
+    @property
+    def flags(self) -> int:
+        """Of a layer above: those that any rank passed to the dispatch."""
+        return self.routed.flags
+
+    @cached_property
+    def routing(self) -> Routing | None:
+        return self.routed.make_routing()
+
+    @cached_property
+    def places(self) -> list[np.ndarray]:
+        """Of each rank's rows in a short call."""
+        assert self.routed.all_targets is not None
+        return [short.wanted(self.routed.all_targets, rank) for rank in self.ranks]
 
     @property
     def experts(self) -> Any:
@@ -64,11 +82,11 @@ class Handle:
     @cached_property
     def source_counts(self) -> np.ndarray:
         """The rows that each of the process's ranks gets from every rank."""
-        return self.count_sources()
+        return self.routed.count_sources()
 
     @cached_property
     def terms(self) -> list[Terms]:
-        return [Terms.of(each, self.placement.size) for each in self.targets]
+        return [Terms.of(each, self.placement.size) for each in self.routed.targets]
 
     @property
     def result_counts(self) -> list[int]:

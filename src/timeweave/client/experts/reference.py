@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from timeweave.client.experts import arguments
+from timeweave.client.experts import arguments, short
 from timeweave.client.experts.rows import Grouping, sum_type
 from timeweave.model.documents import require
 from timeweave.model.experts import trees
@@ -29,12 +29,35 @@ def reference_combine(
     """Each rank's result when `schedule` runs a combine. The arguments have one array a rank.
 
     A host adds its ranks' terms in rank order, and then its children's sums in the order of the
-    job's hosts. It rounds that sum to the type that it travels in.
+    job's hosts. It rounds that sum to the type that it travels in. In a short combine the token's
+    own rank adds all terms, as if the group had one host, and the schedule does not matter.
     """
-    workload = schedule.workload
-    fits = workload.experts or workload.varying  # the latter if it is a direct schedule
-    require(fits, "the schedule is not for a dispatch and its combine")
-    size, hosts = sum(workload.ranks), len(workload.hosts)
+    size, first = len(expert_ids), arguments.read_rows("results", results, len(results))[0]
+    row_bytes = first.shape[1] * (sum_type(first.dtype) if wide else first.dtype).itemsize
+    is_short = short.is_short(size, max(map(len, expert_ids), default=0), row_bytes)
+    given = expert_ids, results, num_experts, placement, by_expert, weights, wide
+    return on_trees(None if is_short else schedule, *given)
+
+
+def on_trees(
+    schedule: Schedule | None,
+    expert_ids: Sequence[np.ndarray],
+    results: Sequence[np.ndarray],
+    num_experts: int | None = None,
+    placement: Any = None,
+    by_expert: bool = False,
+    weights: Sequence[np.ndarray] | None = None,
+    wide: bool = False,
+) -> list[np.ndarray]:
+    """What the agents make of a combine of any size. With no schedule, the group has one host."""
+    ranks: Sequence[int] = (len(expert_ids),)
+    domains: Sequence[int] = (0,)
+    if schedule:
+        workload = schedule.workload
+        fits = workload.experts or workload.varying  # the latter if it is a direct schedule
+        require(fits, "the schedule is not for a dispatch and its combine")
+        ranks, domains = workload.ranks, workload.domains
+    size, hosts = sum(ranks), len(ranks)
     table = arguments.read_placement(num_experts, placement, size)
     results = arguments.read_rows("results", results, size)
     lengths = [len(ids) for ids in expert_ids]
@@ -44,10 +67,10 @@ def reference_combine(
     partial = sum_type(dtype)
     travelling = partial if wide else dtype
 
-    host_of = np.append(np.repeat(np.arange(hosts), workload.ranks), -1)
+    host_of = np.append(np.repeat(np.arange(hosts), ranks), -1)
     sources = host_of[np.repeat(np.arange(size), lengths)]
     tokens = np.arange(len(ids))
-    token, parent, child = trees(np.array(workload.domains), tokens, sources, host_of[targets])
+    token, parent, child = trees(np.array(domains), tokens, sources, host_of[targets])
     places = np.union1d(token * hosts + child, tokens * hosts + sources)
     sums = np.zeros((len(places), results[0].shape[1]), partial)
     begun = np.zeros(len(places), bool)

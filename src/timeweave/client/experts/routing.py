@@ -10,8 +10,9 @@ from __future__ import annotations
 import ctypes
 from collections import deque
 from collections.abc import Callable, Generator
-from functools import cache, partial
+from functools import cache, partial, reduce
 from itertools import accumulate, groupby
+from operator import or_
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -20,7 +21,7 @@ import numpy as np
 from timeweave.client.collectives.programs import Compiler
 from timeweave.client.experts.arguments import Placement
 from timeweave.client.session.pending import Receipt
-from timeweave.model.documents import require
+from timeweave.errors import InputError
 from timeweave.model.routing import MAX_TOKENS, NO_TOKEN, TARGET, Routing, busiest_host, record_type
 
 GATHERED_BYTES = 512 << 10  # of all ranks' targets; more would cost more than a further step
@@ -46,12 +47,14 @@ class Request(NamedTuple):
 
 
 class Routed(NamedTuple):
-    routing: Routing | None  # in the process that holds its host's first rank
+    make_routing: Callable[[], Routing | None]  # in the process that holds its host's first rank
     row_counts: list[int]  # of each of the process's ranks
     receipts: list[Receipt]
     flags: int  # those that any rank set
     targets: list[np.ndarray]  # the rank of each choice of each own token
     count_sources: Callable[[], np.ndarray]  # the rows that each own rank gets from every rank
+    most: int  # the tokens of the rank that has most
+    all_targets: np.ndarray | None  # if they were gathered: `most` lines for each rank
 
 
 class _Owners:
@@ -77,6 +80,7 @@ class Router:
         self._hosts, self._ranks = _Owners(sizes), _Owners([1] * len(hosts))
         self._firsts = [0, *accumulate(sizes)]
         self._me = int(self._hosts.of_rank[ranks[0]])
+        self._at_home = np.arange(self._size), self._hosts.of_rank[:-1].astype(int)
         self._leads_host = ranks[0] == self._firsts[self._me]
         self._needs_bytes = deque([LEAST_ROOM_BYTES], maxlen=REMEMBERED_CALLS)
 
@@ -100,30 +104,28 @@ class Router:
         receipt = yield Request(Compiler.gather_routing, gathers, blocks, (label,), early)
         hosts = self._hosts.count
         wants, gathered = gathers[0][:, :hosts], gathers[0].view(TARGET)[:, 2 * hosts :]
-        at_home = np.arange(self._size), self._hosts.of_rank[:-1]
-        tokens = wants[at_home]
-        if flags := int(np.bitwise_or.reduce(tokens.view(np.uint32))) >> FLAGS_SHIFT:
-            tokens = wants[at_home] = tokens & (1 << FLAGS_SHIFT) - 1
-        counts, busiest = tokens.tolist(), busiest_host(wants, self._firsts)
-        require(sum(counts) <= MAX_TOKENS, f"the limit is {MAX_TOKENS:,} tokens in all")
+        tokens = wants[self._at_home]
+        if flags := reduce(or_, tokens.view(np.uint32).tolist()) >> FLAGS_SHIFT:
+            tokens = wants[self._at_home] = tokens & (1 << FLAGS_SHIFT) - 1
+        counts = tokens.tolist()
+        if sum(counts) > MAX_TOKENS:
+            raise InputError(f"the limit is {MAX_TOKENS:,} tokens in all")
         most = max(counts)
         need_bytes = room_for(most, top_k)
         is_small = need_bytes * self._size <= GATHERED_BYTES
         self._needs_bytes.append(need_bytes if is_small else LEAST_ROOM_BYTES)
 
-        routing = None
         if need_bytes <= room_bytes:
             yield None
-            padded = gathered[:, : most * top_k].reshape(self._size, most, top_k)
-            even = min(counts) == most
-            targets = padded.copy() if even else padded[np.arange(most) < tokens[:, None]]
-            targets = targets.reshape(-1, top_k)
-            if self._leads_host:
-                routing = Routing.whole(table.count, busiest, counts, targets)
-            row_counts = self._ranks.wants(targets)[list(self._own)].tolist()
-            count_sources = partial(_count_sources, targets, counts, self._own)
-            return Routed(routing, row_counts, [receipt], flags, own, count_sources)
+            padded = gathered[:, : most * top_k].reshape(self._size * most, top_k)
+            padded = np.ascontiguousarray(padded)
+            wanted = self._ranks.wants(padded).tolist()
+            whole = partial(self._whole, table.count, wants, counts, padded)
+            count_sources = partial(_count_sources, padded, self._size, self._own)
+            row_counts = [wanted[rank] for rank in self._own]
+            return Routed(whole, row_counts, [receipt], flags, own, count_sources, most, padded)
 
+        routing, busiest = None, busiest_host(wants, self._firsts)
         # A block between two ranks starts with a record that holds how many rows will follow it.
         kind, lengths = record_type(top_k), np.ones((2, len(own), self._size), np.int64)
         lengths[0][0] += wants[:, self._me] * self._leads_host
@@ -140,17 +142,32 @@ class Router:
         sources = np.array([out["number"][starts] - NO_TOKEN for out, starts in heads], np.int64)
         sources -= tokens.cumsum() - tokens  # which each rank has added to all of its records
         row_counts = sources.sum(axis=1).tolist()
-        return Routed(routing, row_counts, [receipt, later], flags, own, lambda: sources)
+        receipts = [receipt, later]
+        return Routed(
+            lambda: routing, row_counts, receipts, flags, own, lambda: sources, most, None
+        )
+
+    def _whole(
+        self, experts: int, wants: np.ndarray, counts: list[int], padded: np.ndarray
+    ) -> Routing | None:
+        """From the gathered targets. A short call never needs it."""
+        if not self._leads_host:
+            return None
+        if min(counts) < (most := max(counts)):
+            padded = padded[(np.arange(most) < np.array(counts)[:, None]).reshape(-1)]
+        return Routing.whole(experts, busiest_host(wants, self._firsts), counts, padded)
 
     def _block(self, targets: np.ndarray, room_bytes: int, flags: int) -> np.ndarray:
         """Its tokens for each host, where its own gets all, and then any targets that fit."""
-        require(len(targets) <= MAX_TOKENS, f"the limit is {MAX_TOKENS:,} tokens in all")
+        if len(targets) > MAX_TOKENS:
+            raise InputError(f"the limit is {MAX_TOKENS:,} tokens in all")
         hosts = self._hosts.count
-        block = np.zeros(hosts + room_bytes // 4, np.int32)
+        block = np.empty(hosts + room_bytes // 4, np.int32)
+        (room := block[hosts:].view(TARGET)).fill(self._size)
         block[:hosts] = self._hosts.wants(targets)
         block.view(np.uint32)[self._me] = len(targets) | flags << FLAGS_SHIFT
         if targets.nbytes <= room_bytes:
-            block[hosts:].view(TARGET)[: targets.size] = targets.reshape(-1)
+            room[: targets.size] = targets.reshape(-1)
         return block
 
     def _records(self, targets: np.ndarray, block: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
@@ -169,11 +186,9 @@ class Router:
         return records, lengths
 
 
-def _count_sources(targets: np.ndarray, tokens: list[int], ranks: tuple[int, ...]) -> np.ndarray:
-    """Given every token's targets, and how many of those tokens each rank has."""
-    firsts = np.cumsum([0, *tokens])
-    wanted = (np.flatnonzero((targets == rank).any(axis=1)) for rank in ranks)
-    return np.array([np.diff(each.searchsorted(firsts)) for each in wanted])
+def _count_sources(padded: np.ndarray, size: int, ranks: tuple[int, ...]) -> np.ndarray:
+    by_source = padded.reshape(size, len(padded) // size, padded.shape[1])
+    return np.array([(by_source == rank).any(axis=2).sum(axis=1) for rank in ranks])
 
 
 def room_for(tokens: int, top_k: int) -> int:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -62,15 +63,19 @@ class Terms(NamedTuple):
         """Each token's rows, added in this order of their ranks and rounded once."""
         taken = reordered(self.counts, order)
         taken = taken[self.tokens[taken].argsort(kind="stable")]
-        tokens = self.tokens[taken]
-        sent = np.unique(tokens)
-        sums = np.empty((len(sent), rows.shape[1]), rows.dtype)
-        _weigh(sums, rows, None, _places(taken, tokens))
-        if len(sent) == token_count:
-            return sums
-        whole = np.zeros((token_count, rows.shape[1]), rows.dtype)
-        whole[sent] = sums
-        return whole
+        return add_rows(rows, taken, self.tokens[taken], token_count)
+
+
+def add_rows(rows: np.ndarray, taken: np.ndarray, tokens: np.ndarray, count: int) -> np.ndarray:
+    """For each of `count` tokens, the sum of the rows that are `taken` for it. `tokens` ascend."""
+    places = _places(taken, tokens)
+    sums = np.empty((len(places) - np.count_nonzero(places & 1), rows.shape[1]), rows.dtype)
+    _weigh(sums, rows, None, places)
+    if len(sums) == count:
+        return sums
+    whole = np.zeros((count, rows.shape[1]), rows.dtype)
+    whole[np.unique(tokens)] = sums
+    return whole
 
 
 def reordered(counts: np.ndarray, order: Sequence[int]) -> np.ndarray:
@@ -101,16 +106,28 @@ class Packing:
     def unpack(self, buffer: np.ndarray, count: int) -> dict[str, np.ndarray]:
         """The `rows` where they lie, and a copy of each side."""
         sides = buffer[count * self.row_bytes :].reshape(count, self.side_bytes)
-        got = {
+        return self._split(sides) | {"rows": as_rows(buffer, count, self._xs[0])}
+
+    def select(self, lines: np.ndarray, places: np.ndarray) -> dict[str, np.ndarray]:
+        """`unpack` for some of these lines, each of which has a row and then its side."""
+        rows = lines[places, : self.row_bytes].view(self._xs[0].dtype)
+        return self._split(lines[places, self.row_bytes :]) | {"rows": rows}
+
+    def _split(self, sides: np.ndarray) -> dict[str, np.ndarray]:
+        return {
             name: _as_records(sides[:, span]).copy().view(self._sides[name][0].dtype)
             for name, span in self._spans.items()
         }
-        return got | {"rows": as_rows(buffer, count, self._xs[0])}
 
 
 def _as_records(matrix: np.ndarray) -> np.ndarray:
     """With one element for each row, since numpy is slow to copy short rows."""
-    return matrix.view(f"V{matrix.shape[1] * matrix.itemsize}")
+    return matrix.view(_record(matrix.shape[1] * matrix.itemsize))
+
+
+@lru_cache(64)
+def _record(length: int) -> np.dtype:
+    return np.dtype(f"V{length}")
 
 
 def sum_type(dtype: np.dtype) -> np.dtype:
@@ -138,7 +155,7 @@ def contribute(
 def _places(terms: np.ndarray, sums: np.ndarray) -> np.ndarray:
     """As the pump lists terms: twice each one's row, plus 1 if the next is of the same sum."""
     places = 2 * terms.astype(np.uint32)
-    places[:-1] += np.diff(sums) == 0
+    places[:-1] += sums[1:] == sums[:-1]
     return places
 
 

@@ -203,4 +203,4 @@ def _drop(steps: Steps) -> None:
 def _offer_result(channel: Channel, step: float, outcome: Outcome) -> None:
     """For `reform()`, if this is the first call that raised."""
     if channel.seat.identity.can_reform and not channel.ledger.unreturned:
-        channel.ledger.unreturned[step] = outcome.made
+        channel.ledger.unreturned[step] = outcome.held

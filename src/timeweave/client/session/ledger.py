@@ -114,7 +114,7 @@ class Ledger:
         self.unknown: list[Doubt] = []  # of the calls that raised OutcomeUnknown
         self.resumed_in: Membership | None = None  # its generation, if that is not its first
         self._labelled: deque[int] = deque(maxlen=2)  # the latest steps that were fallbacks
-        self.unreturned: dict[float, list[Any]] = {}  # tokens' results, until their calls return
+        self.unreturned: dict[float, Callable[[], Any]] = {}  # what gives such tokens' results
         self._certain = False
         self._last_possible: float = inf  # no later step counts
         self._unknowable: set[float] = set()  # steps
@@ -178,8 +178,8 @@ class Ledger:
     def result_up_to(self, settled_step: float) -> Any:
         """Of the dispatch or combine that raised, if it counts."""
         results = self.unreturned.items()
-        counting = (made for number, made in results if self.step_of(number) <= settled_step)
-        return next((made[-1] for made in counting if made), None)
+        counting = (held() for number, held in results if self.step_of(number) <= settled_step)
+        return next((result for result in counting if result is not None), None)
 
     def has_returned(self, number: float) -> bool:
         return self.step_of(number) <= self.returned
