@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import cache
 from typing import Literal
 
@@ -48,10 +48,17 @@ class Routing:
         self._words, self.records = words, np.frombuffer(words.data, kind, count, 8 * len(head))
 
     @staticmethod
-    def blank(experts: int, top_k: int, busiest: int, tokens: list[int], count: int) -> Routing:
-        """With room for so many records."""
+    def blank(
+        experts: int,
+        top_k: int,
+        busiest: int,
+        tokens: list[int],
+        count: int,
+        empty: Callable[[int, np.dtype], np.ndarray] = np.empty,
+    ) -> Routing:
+        """With room for so many records, in memory from `empty`."""
         head = [1, 0, experts, top_k, busiest, count, *tokens]
-        words = np.empty(len(head) + -(-count * record_type(top_k).itemsize // 8), np.int64)
+        words = empty(len(head) + -(-count * record_type(top_k).itemsize // 8), np.dtype(np.int64))
         words[: len(head)] = head
         return Routing(words, len(tokens))
 

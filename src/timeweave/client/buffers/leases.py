@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import weakref
 from itertools import accumulate
 
@@ -12,6 +13,7 @@ from timeweave.client.buffers.pool import Spares
 
 MOST_SPARE = 16
 ALIGNMENT_BYTES = 64
+LEAST_SHARED_BYTES = 256 << 10  # less is copied in the time that a lease takes
 
 
 class _Lease:
@@ -35,6 +37,13 @@ class Leases:
         weakref.finalize(lease, self._spare.give, memory, len(memory)).atexit = False
         whole = np.asarray(lease)
         return [whole[at : at + length] for at, length in zip(starts, lengths, strict=False)]
+
+    def empty(self, shape: int | tuple[int, ...], dtype: np.dtype) -> np.ndarray:
+        """An ordinary array, if it is small."""
+        length = (shape if isinstance(shape, int) else math.prod(shape)) * dtype.itemsize
+        if length < LEAST_SHARED_BYTES:
+            return np.empty(shape, dtype)
+        return self.take([length])[0].view(dtype).reshape(shape)
 
     def _find(self, length: int) -> np.ndarray:
         # Lengths change at every call, and pages that nobody touches are free.

@@ -348,10 +348,10 @@ class Compiler:
             )
         self.program.steps.append(Step(packet, then))
         self.program.moved_bytes += max(region.length for region in datas + outs)
-        for index, region in enumerate(datas + outs):
+        for region in datas + outs:
             if region.length < HUGE_PAGE_BYTES:
                 continue
-            if index >= len(datas) and collective in get_args(TokenKind):  # any call may need more
+            if not self.program.reusable:  # its sizes come from a routing, so any call may grow
                 region.segment.grow(region.offset, region.length)
             else:
                 region.segment.enlarge_pages(region.offset, region.length)

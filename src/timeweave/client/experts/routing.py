@@ -18,6 +18,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from timeweave.client.buffers.leases import Leases
 from timeweave.client.collectives.programs import Compiler
 from timeweave.client.experts.arguments import Placement
 from timeweave.client.session.pending import Receipt
@@ -82,6 +83,7 @@ class Router:
         self._me = int(self._hosts.of_rank[ranks[0]])
         self._at_home = np.arange(self._size), self._hosts.of_rank[:-1].astype(int)
         self._leads_host = ranks[0] == self._firsts[self._me]
+        self._leases = Leases()  # for records, which then need neither a copy nor new pages
         self._needs_bytes = deque([LEAST_ROOM_BYTES], maxlen=REMEMBERED_CALLS)
 
     def route(
@@ -91,7 +93,7 @@ class Router:
 
         Then it yields the all-gather, and the all-to-all or None. It is sent each one's receipt.
         """
-        own = [np.ascontiguousarray(table.ranks[each]) for each in ids]
+        own = [table.ranks.take(each, mode="wrap") for each in ids]
         yield None
         top_k, room_bytes = ids[0].shape[1], max(self._needs_bytes)
         blocks = [self._block(targets, room_bytes, flags) for targets in own]
@@ -131,7 +133,8 @@ class Router:
         lengths[0][0] += wants[:, self._me] * self._leads_host
         outs = [np.empty(self._size, kind) for _ in own]
         if self._leads_host:
-            routing = Routing.blank(table.count, top_k, busiest, counts, int(lengths[0][0].sum()))
+            sizes = table.count, top_k, busiest, counts, int(lengths[0][0].sum())
+            routing = Routing.blank(*sizes, self._leases.empty)
             outs[0] = routing.records
         datas, lengths[1] = zip(*(early or list_records)(), strict=True)
         for records, rank in zip(datas, self._own, strict=True):
@@ -175,7 +178,7 @@ class Router:
         lengths, hosts = np.ones(self._size, np.int64), self._hosts
         lengths[self._firsts[:-1]] += block[: hosts.count] & (1 << FLAGS_SHIFT) - 1
         starts = lengths.cumsum() - lengths
-        records = np.empty(lengths.sum(), record_type(targets.shape[1]))
+        records = self._leases.empty(int(lengths.sum()), record_type(targets.shape[1]))
         records["number"][starts] = NO_TOKEN + self._ranks.wants(targets)
         records["targets"][starts] = self._size
         places = np.zeros(2 * hosts.count + 1, np.int64)

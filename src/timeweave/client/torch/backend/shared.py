@@ -12,19 +12,10 @@ import numpy as np
 import torch
 from torch import Tensor, UntypedStorage
 
-from timeweave.client.buffers.leases import Leases
-from timeweave.client.buffers.memory import SMALL_BYTES
-
-LEAST_SHARED_BYTES = SMALL_BYTES // 4  # less is copied in the time that a lease takes
+from timeweave.client.buffers.leases import LEAST_SHARED_BYTES, Leases
 
 _leases = Leases()
-
-
-def empty_array(shape: int | tuple[int, ...], dtype: np.dtype) -> np.ndarray:
-    length = (shape if isinstance(shape, int) else math.prod(shape)) * dtype.itemsize
-    if length < LEAST_SHARED_BYTES:
-        return np.empty(shape, dtype)
-    return _leases.take([length])[0].view(dtype).reshape(shape)
+empty_array = _leases.empty
 
 
 def empty(shape: Sequence[int], dtype: torch.dtype) -> Tensor:

@@ -12,6 +12,7 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
+from timeweave.client.buffers.leases import LEAST_SHARED_BYTES
 from timeweave.client.experts.arguments import read_placement
 from timeweave.client.experts.calls import Layer, Outcome, Steps, TokenCalls
 from timeweave.client.experts.handle import Handle
@@ -227,7 +228,7 @@ def _copied(
     if out is None:
         widths = [width * rows.itemsize // dtype.itemsize for width in rows.shape[1:]]
         count = len(rows if by is None else by.row)
-        if by is None and rows.nbytes >= shared.LEAST_SHARED_BYTES and rows.flags.c_contiguous:
+        if by is None and rows.nbytes >= LEAST_SHARED_BYTES and rows.flags.c_contiguous:
             return shared.adopt(rows, (count, *widths), dtype)
         out = shared.empty((count, *widths), dtype)
     source, target = _as_integers(rows), _as_integers(_rows(out))  # so that autograd sees no write
