@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 import math
+import os
 import weakref
 from collections.abc import Sequence
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
@@ -14,15 +15,25 @@ from torch import Tensor, UntypedStorage
 
 from timeweave.client.buffers.leases import LEAST_SHARED_BYTES, Leases
 
-_leases = Leases()
-empty_array = _leases.empty
+
+@cache
+def _leases() -> Leases:
+    """Not at import: they start a thread, and a `Job` must begin with none."""
+    return Leases()
+
+
+os.register_at_fork(after_in_child=_leases.cache_clear)
+
+
+def empty_array(shape: int | tuple[int, ...], dtype: np.dtype) -> np.ndarray:
+    return _leases().empty(shape, dtype)
 
 
 def empty(shape: Sequence[int], dtype: torch.dtype) -> Tensor:
     length = math.prod(shape) * dtype.itemsize
     if length < LEAST_SHARED_BYTES or min(shape, default=0) < 0:
         return torch.empty(shape, dtype=dtype, device="cpu")
-    return adopt(_leases.take([length])[0], shape, dtype)
+    return adopt(_leases().take([length])[0], shape, dtype)
 
 
 def adopt(array: np.ndarray, shape: Sequence[int], dtype: torch.dtype) -> Tensor:
