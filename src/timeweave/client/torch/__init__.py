@@ -15,7 +15,7 @@ from timeweave.client.torch.options import NAME, Options
 
 __all__ = ["NAME", "Options", "empty", "register"]
 
-OLDEST = (2, 13)
+OLDEST, NEWEST = (2, 13), (2, 14)
 
 
 class _Plugins(dict[str, Any]):
@@ -45,6 +45,8 @@ def register() -> None:
     release = tuple(int(number) for number in torch.__version__.split(".")[:2])
     if release < OLDEST:
         create = partial(_refuse, f"needs PyTorch {OLDEST[0]}.{OLDEST[1]} or later")
+    elif release > NEWEST:
+        create = partial(_refuse, f"needs PyTorch {NEWEST[0]}.{NEWEST[1]} or earlier")
     else:
         try:
             from timeweave.client.torch.interop import exiting, hooks
