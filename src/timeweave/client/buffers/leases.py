@@ -27,7 +27,12 @@ class _Lease:
 class Leases:
     """Fresh shared memory costs a page fault for each page, here and in the agent."""
 
-    def __init__(self) -> None:
+    def __init__(self, room: int = 4) -> None:
+        """New memory holds up to `room` times its first length, for lengths that keep changing.
+
+        Pages that nobody touches are free, until a failure has to take the memory back.
+        """
+        self._room = room
         self._spare: Spares[np.ndarray] = Spares(MOST_SPARE)
 
     def take(self, lengths: list[int]) -> list[np.ndarray]:
@@ -46,8 +51,10 @@ class Leases:
         return self.take([length])[0].view(dtype).reshape(shape)
 
     def _find(self, length: int) -> np.ndarray:
-        # Lengths change at every call, and pages that nobody touches are free.
-        while (memory := self._spare.take(length, 8 * length + (1 << 20))) is not None:
+        capacity = max(self._room << length.bit_length() - 1, 1 << (length - 1).bit_length())
+        while (
+            memory := self._spare.take(length, max(4 * self._room * length, 1 << 20))
+        ) is not None:
             if is_shared(memory):
                 return memory
-        return allocate(2 << length.bit_length())
+        return allocate(capacity)

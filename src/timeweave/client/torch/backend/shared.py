@@ -19,7 +19,7 @@ from timeweave.client.buffers.leases import LEAST_SHARED_BYTES, Leases
 @cache
 def _leases() -> Leases:
     """Not at import: they start a thread, and a `Job` must begin with none."""
-    return Leases()
+    return Leases(room=1)
 
 
 os.register_at_fork(after_in_child=_leases.cache_clear)
