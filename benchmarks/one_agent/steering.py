@@ -46,7 +46,7 @@ class Coordinator:
         pace = others.scene.speed, 0.0, others.library.mirror_position(), Deal.AS_IT_IS
         paces = [Pace(doing.flow, doing.step, *pace) for doing in report.doing if pace[2]]
         head = report.wiring, others.scene.coordinator, next(others.serials), _round_s(others)
-        others.post(Advice(*head, True, {}, b"", b"", False, now_s, True, paces))
+        others.post(Advice(*head, True, {}, b"", b"", now_s, True, paces))
 
 
 class _Reporter(NamedTuple):

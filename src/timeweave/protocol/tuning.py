@@ -188,6 +188,7 @@ UNTRACED_UNITS, TRACE_PATIENCE_S = 2, 3.0  # that wait for their traces at one h
 TRACED_EACH = 32  # for each link of a bundle, which tell a quarter of a share from a whole one
 HASTE = 1.06  # of the file's rates, for a lone job: windows soon mend too fast a pace, never a slow
 DIVIDED = 0.92  # of them, among jobs or priorities: only a pace that all can keep divides a link
+SPEEDUP = 1.15  # of all rates, with each sample in which the fullest link has no queue
 STEADY_ROUNDS = 1.7  # a shorter step cannot wait for advice to speed it up when another has ended
 DOUBT_S = 10.0  # for which a bundle's units are traced, after it has lost or held up some
 

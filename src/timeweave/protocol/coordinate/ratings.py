@@ -49,7 +49,7 @@ class Ratings:
         self._is_measured, self._was_dead = np.zeros((2, count), bool)
         self._factors, self._losses = np.ones(count), np.zeros(count)  # of single links
         self.told, self._told_loss = np.ones(count), np.zeros(count)  # as the controllers have them
-        self.speedup = 1.0  # the most that any link has surely carried, over the file's rate
+        self.speedup = 1.0  # by which the links seem faster than the file says
 
     @property
     def is_unsure(self) -> bool:
@@ -142,7 +142,10 @@ class Ratings:
         return bool(is_whole and age_s > tuning.SAMPLE_S and each > tuning.ENOUGH_UNITS)
 
     def _judge_rates(self, seen: Reading, now: float) -> None:
-        self.speedup = float(np.clip(seen.surely.max(), 1, tuning.MOST_FACTOR))
+        has_queue = (seen.wait > tuning.LONG_WAIT) & (seen.units >= tuning.SURE_UNITS)
+        has_room = not has_queue.any() and seen.surely.max() > tuning.USUAL_USE * self.speedup
+        self.speedup *= tuning.SPEEDUP if has_room else 1 / tuning.SPEEDUP
+        self.speedup = min(max(self.speedup, 1.0), tuning.MOST_FACTOR)
         self._is_measured |= seen.units >= tuning.SURE_UNITS
         overflows = (seen.lost_share > tuning.HEAVY_LOSS) & (seen.losses > tuning.SURE_UNITS)
         overflows &= ~self._has_slow_answers(seen)

@@ -22,7 +22,7 @@ Unit = tuple[Any, ...]  # a GAUGED row
 class Gauging:
     def __init__(self, world: World, paths: Paths) -> None:
         self._world, self._paths, self._random = world, paths, Random(paths.me)
-        self._is_steady = np.ones(GAUGE_CLOCKS, bool)
+        self._is_steady = np.arange(GAUGE_CLOCKS + 1) < GAUGE_CLOCKS
         # For lost units, scouts and the rest: those that wait for their traces, and since when.
         self._untraced: tuple[list[tuple[Unit, float]], ...] = [], [], []
 

@@ -5,11 +5,12 @@
  */
 #include "spray.h"
 
+enum { BRIEF = GAUGE_CLOCKS }; /* the clock of answers and brief steps, which keep to no rate */
 enum { ARRIVED, MISSING, SCOUTED, URNS };
 static const int URN_SIZES[URNS] = {MOST_GAUGED / 2, MOST_GAUGED / 4, MOST_GAUGED / 4};
 
 struct Gauge {
-    struct { double busy_s, noted_s; } clocks[GAUGE_CLOCKS];
+    struct { double busy_s, noted_s; } clocks[BRIEF + 1];
     struct {
         uint64_t offered;
         Gauged kept[MOST_GAUGED / 2];
@@ -24,6 +25,10 @@ static Net *net_for(Pump *pump, const Channel *channel, Draw draw) {
     return net;
 }
 
+static int clock_of(const Pump *pump, const Flow *flow) {
+    return flow == &pump->spray->prompt ? BRIEF : (int)(flow->group % GAUGE_CLOCKS);
+}
+
 static void offer(Pump *pump, Gauge *gauge, int urn, Gauged unit) {
     uint64_t place = gauge->urns[urn].offered++, size = (uint64_t)URN_SIZES[urn];
     if (place >= size) place = spray_bits(pump->spray) % (place + 1);
@@ -34,7 +39,7 @@ static void offer(Pump *pump, Gauge *gauge, int urn, Gauged unit) {
 void gauge_arrived(Pump *pump, const Channel *channel, const Flow *flow, Draw draw, int bytes, Delay delay) {
     Net *net = net_for(pump, channel, draw);
     if (!net) return;
-    int clock = (int)(flow->group % GAUGE_CLOCKS);
+    int clock = clock_of(pump, flow);
     float wait = (float)(delay.queue_s / delay_target_s(pump->spray, channel, flow));
     offer(pump, net->gauge, bytes ? ARRIVED : SCOUTED, (Gauged){channel->ends[draw.end].path, draw.port, clock, wait, (float)bytes});
     if (!bytes) return;
@@ -47,7 +52,7 @@ void gauge_arrived(Pump *pump, const Channel *channel, const Flow *flow, Draw dr
 void gauge_lost(Pump *pump, const Message *message, Draw draw, int bytes) {
     Net *net = net_for(pump, message->channel, draw);
     if (!net) return;
-    int clock = (int)(message->flow->group % GAUGE_CLOCKS);
+    int clock = clock_of(pump, message->flow);
     offer(pump, net->gauge, MISSING, (Gauged){message->channel->ends[draw.end].path, draw.port, clock, NAN, (float)bytes});
 }
 
@@ -55,6 +60,8 @@ int pump_gauged(Pump *pump, Net *net, Gauged *units) {
     lock(pump);
     Gauge *gauge = net->gauge;
     int count = 0;
+    for (int clock = 0; gauge && clock < BRIEF; clock++)
+        gauge->clocks[BRIEF].busy_s = fmax(gauge->clocks[BRIEF].busy_s, gauge->clocks[clock].busy_s);
     for (int urn = 0; gauge && urn < URNS; urn++) {
         uint64_t offered = gauge->urns[urn].offered, kept = LESSER(offered, (uint64_t)URN_SIZES[urn]);
         for (uint64_t place = 0; place < kept; place++) {
@@ -64,7 +71,7 @@ int pump_gauged(Pump *pump, Net *net, Gauged *units) {
         }
         gauge->urns[urn].offered = 0;
     }
-    for (int clock = 0; gauge && clock < GAUGE_CLOCKS; clock++) gauge->clocks[clock].busy_s = 0;
+    for (int clock = 0; gauge && clock <= BRIEF; clock++) gauge->clocks[clock].busy_s = 0;
     unlock(pump);
     return count;
 }
