@@ -37,11 +37,11 @@ For `zones-2048-41-new`, 117 of 768 schedules crossed the switch. They had new s
 | Only four workers verified and cut | | All of them do | |
 | A flow that was far from its bound also tried deeper trees from scratch | Up to its budget of 4 s | One short search from the running trees | 1.4 s for 76 groups |
 | Shares overlapped after a repair, so the whole flow got a second look | 129 others changed | Paces count, and not shares | 43 to 47 |
-| The same | | While a link is dead, all count at the slowest pace of their kind, and a repair's second look covers only its own groups | [See the manual](../docs/benchmarks.md#whole-jobs) |
+| The same | | While a link is dead, all count at the slowest pace of their kind, and a repair's second look covers only its own groups | None changed |
 
 Using the slowest pace always was simpler, but left shares at 1.34 of a link after a drain had ended. The benchmark also misled me at first: its roots took all of a host's ranks, so no strided group matched its submitted plan.
 
-**The target of 2 s is missed.** Cutting slices takes most of what is left: 6 to 20 processor seconds for one repair. A reduce-scatter's 32 to 256 repeats are written out as edges, of 80 bytes at each end.
+**The target of 2 s is missed.** On three busy cores, that job still took 5.6 to 8.5 s, so the whole gained little that I could show. Cutting slices takes most of what is left: 6 to 9 processor seconds for one repair. A reduce-scatter's 32 to 256 repeats are written out as edges, of 80 bytes at each end.
 The next design is to send an agent one period, and have it write out its own few edges. The phases would then need a rule that each host can work out alone.
 After that come the leader's second before the solve starts, and the one worker that decodes and encodes every file of the flow.
 
@@ -63,6 +63,7 @@ The service's fullest link over `plan`'s finish, with 16 MiB of relay buffer for
 A guest that adds up terms needs room that is set aside. Most hosts have given all of theirs to their own groups, so each guest would have those replanned. The pump bounds what is only passed on.
 
 The gain survives on agents. With real bytes, eight hosts in two racks with two idle bridges took 1.11 times the bound, and 4.77 with no guests. On a simulated dragonfly of 64 hosts, steps took 1.31 to 1.42, and 1.49 to 1.63 with no guests.
+When one of the two bridges was killed or paused in a step, every step was still exact, and steps were down to 1.4 times their earlier time within 15 s.
 
 Of twelve jobs of 1,024 hosts with seed 7, six are within 1.05 of `plan`, and two more within 1.052. The others are at 1.14, 1.15, 1.15 and 1.34.
 The layers for kinds and the few repeats cost something there too. `plan` itself ended at 1.086 on `segments-1024-7-new`, which is a new miss.
