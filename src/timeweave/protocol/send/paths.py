@@ -34,7 +34,7 @@ class Paths:
         self.net = Net(pump, self.link_count + hosts, hosts, tuning.POLICY)
         self.net.set_ports([head < hosts for head in fabric.table.head])
         self.suspects = Suspects(fabric, self.net.crossed_s)
-        self.sprays, self.ends = self.net.spray(not fabric.knows_routes), Ends(self)
+        self.sprays, self.ends = self.net.spray(fabric.topology.routing == "ecmp"), Ends(self)
         self.neighbours, self.bypasses = Neighbours(self), Bypasses(self)
         self.bonds = Bonds(self)
         self.sheaves = Sheaves(self.net, fabric)

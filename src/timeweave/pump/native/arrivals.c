@@ -13,6 +13,7 @@ enum { LOCKED_BYTES = 2 << 10 };   /* are copied sooner than the lock is given u
 static void partial_leave(Pump *pump, Partial *partial) {
     if (!partial || --partial->users) return;
     pump->spray->partial_count--;
+    list_remove(&partial->cut_short);
     buffer_give(pump, partial->buffer);
     free(partial);
 }
@@ -59,6 +60,7 @@ static Partial *partial_for(Pump *pump, Slot *slot, const Head *head) {
     partial = slot->partial = zeroed(sizeof(Partial) + bits_bytes(piece_count(head)));
     *partial = (Partial){.buffer = buffer, .piece_bytes = head->piece_bytes, .missing = piece_count(head), .users = 1};
     pump->spray->partial_count++;
+    list_init(&partial->cut_short);
     return partial;
 }
 
@@ -72,6 +74,36 @@ static void reply(Pump *pump, const uint8_t *back, const Head *head, Receipt rec
                      .datagram_bytes = sizeof receipt, .bytes = sizeof receipt, .receipt = receipt};
     memcpy(burst->way.lane, back, LANE_BYTES);
     if (!head->is_free) burst->way.port = allowed_port(pump->spray, back, burst->way.port);
+}
+
+/* A full queue drops a unit's last pieces, and its sender would send all of it again. This receipt has no count. */
+static void tell_what_came(Pump *pump, Partial *partial) {
+    Receipt receipt = {.arrived_s = partial->arrived_s, .first = partial->head.piece};
+    for (int i = 0; i < MOST_BURST && receipt.first + i < piece_count(&partial->head); i++)
+        receipt.got |= (uint64_t)has_bit(partial->got, receipt.first + i) << i;
+    list_remove(&partial->cut_short);
+    reply(pump, partial->back, &partial->head, receipt);
+}
+
+static void note_unit(Pump *pump, Partial *partial, const uint8_t *back, const Head *head, double arrived_s) {
+    Spray *spray = pump->spray;
+    bool waits = !list_empty(&partial->cut_short), is_same = waits && partial->head.label.stamp == head->label.stamp && partial->head.piece < head->piece;
+    if (head->label.count && is_same) list_remove(&partial->cut_short);
+    if (head->label.count) return;
+    if (waits && !is_same) tell_what_came(pump, partial);
+    if (!is_same) partial->head = *head, memcpy(partial->back, back, LANE_BYTES);
+    partial->arrived_s = arrived_s;
+    partial->due_s = arrived_s + spray->noise_s + SHORT_PIECES * head->piece_bytes / rate_of(head->speed);
+    list_put(&spray->cut_short, &partial->cut_short);
+}
+
+double arrivals_look(Pump *pump, double now_s) {
+    for (Node *list = &pump->spray->cut_short; !list_empty(list);) {
+        Partial *partial = OWNER(list->next, Partial, cut_short);
+        if (partial->due_s > now_s) return partial->due_s;
+        tell_what_came(pump, partial);
+    }
+    return INFINITY;
 }
 
 /* Copies the pieces that are news. The thread that is the last to do so gets the message. */
@@ -115,6 +147,7 @@ static void take(Pump *pump, Channel *channel, const uint8_t *back, const Head *
         bool is_whole = keep(pump, partial, head, count, bytes, stride);
         if (is_whole) receipt.verdict = deliver(pump, channel, head, partial->buffer->bytes, arrived_s), answers = true;
         for (int i = 0; i < head->label.count; i++) receipt.got |= (uint64_t)has_bit(partial->got, receipt.first + i) << i;
+        if (!is_whole) note_unit(pump, partial, back, head, arrived_s);
         partial_leave(pump, partial);
     }
     if (receipt.verdict == WHOLE_MESSAGE + DAMAGED && is_news) TALLY(pump, back + SOURCE_AT, damaged, 1);

@@ -51,6 +51,7 @@ static void begin(Pump *pump, Run *run) {
     flow->span_s = 1 / run->start.speed, flow->progress = flow->lag = flow->lag_s = 0;
     flow->queue_s = fmin(QUEUE_SHARE * FULL_QUEUE_BYTES * busy_s / bytes, STEP_SHARE * flow->span_s);
     flow->trip_s = 2 * latencies / bytes + 3 * spray->noise_s + flow->queue_s + 4 * spray->given.datagram_bytes * busy_s / bytes;
+    flow->usual_trip_s = flow->trip_s;
     double usual_bytes = fmin(bytes * run->coding.ratio * flow->trip_s / flow->span_s, bytes) + spray->given.datagram_bytes;
     flow->usual_bytes = usual_bytes * flow->span_s;
     flow->least_bytes = fmax(LEAST_WINDOW * usual_bytes, spray->given.datagram_bytes);
@@ -129,7 +130,9 @@ void flows_hear(Spray *spray, const Head *head, double now_s) {
 
 /* Without this, nothing would keep one of a link's flows from losing all of its window to others, or to TCP. */
 static double boldness(const Flow *flow) {
-    return flow->run ? pow(within(flow->usual_bytes * flow->run->start.speed / flow->window_bytes, LEAST_NEED, MOST_NEED), FAIRNESS) : 1;
+    if (!flow->run) return 1;
+    double needed_bytes = flow->usual_bytes * flow->run->start.speed * fmax(flow->trip_s / flow->usual_trip_s / CROWDED_TRIPS, 1);
+    return pow(within(needed_bytes / flow->window_bytes, LEAST_NEED, MOST_NEED), FAIRNESS);
 }
 
 void flow_lost(Flow *flow, int bytes) {

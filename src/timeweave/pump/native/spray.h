@@ -22,7 +22,7 @@
 #define MOST_NOISE_S 0.003         /* longer delays are queues */
 
 #define GROWTH 0.11        /* of a window, in a round trip that is all queue and that finds none */
-#define LOSS_CUT 0.8      /* of the bytes of a unit that is overdue */
+#define LOSS_CUT 1.5      /* of the bytes of a unit that is overdue */
 #define LEAST_WINDOW 0.03 /* of what the timetable needs */
 #define LEAST_OPENING 0.4 /* of that, however small the last step's window became */
 #define MOST_OPENING 1.25  /* and however large, as when the others had ended */
@@ -31,7 +31,8 @@
 #define AHEAD 1.25        /* windows of frames are built, so that threads can work while others send */
 #define FAIRNESS 0.5      /* the power of its need by which a flow's target rises, so that windows follow timetables */
 #define LEAST_NEED 0.5    /* its need is what its timetable asks for, over its window */
-#define MOST_NEED 16.0
+#define MOST_NEED 64.0
+#define CROWDED_TRIPS 1.5 /* of its usual ones, from which others' queues raise that need */
 #define LAG_GAIN 1.5      /* targets, for each round trip by which a host lags behind its group */
 #define LAG_BIAS 0.1      /* round trips by which heads are out of date */
 #define OTHERS 10.0       /* units in the running mean of how far the group has got */
@@ -40,6 +41,7 @@
 
 #define UNIT_S 300e-6     /* on its links. Longer units cost less processor, and balance links worse */
 #define WINDOW_UNITS 4.0  /* at the least, or a window would be all or nothing */
+#define SHORT_PIECES 8.0  /* times, and the noise, for which a receiver waits for the rest of a unit */
 #define PATIENCE 1.8      /* mean deviations of a round trip, until a unit is overdue */
 #define HEDGE 2.0         /* and targets */
 #define BACK_OFF 1.5      /* times its channel's latest round trip, at the least, once it has been overdue twice */
@@ -111,6 +113,11 @@ typedef struct {
 typedef struct {
     Buffer *buffer;
     int piece_bytes, missing;
+    /* The latest unit, while its last piece has not come: */
+    Node cut_short; /* among the pump's */
+    Head head;
+    uint8_t back[LANE_BYTES];
+    double arrived_s, due_s;
     int users; /* its slot, and the threads that copy into it */
     uint64_t got[];
 } Partial;
@@ -169,7 +176,7 @@ struct Flow {
     double usual_bytes;  /* the window that its timetable needs, at one timetable a second */
     double queued_bytes; /* of frames that have passed the line, and have yet to leave */
     double queue_s;      /* its target, less the noise; 0 if each channel has its own */
-    double trip_s, span_s;
+    double trip_s, usual_trip_s, span_s;
     double progress;     /* of its latest frame, on the timetable */
     double lag, lag_s;   /* behind the heads that come; and when the latest did */
     double free_s, wake_s, used_s;
@@ -209,6 +216,7 @@ struct Spray {
     uint64_t random;
     Node flows, stirred; /* all Flows; and those that may be able to send */
     Node silent;         /* Channels */
+    Node cut_short;      /* Partials */
     Flow prompt;         /* with no window: for answers, and for brief steps */
     Burst *replies;      /* a ring of receipts, scouts and echoes */
     uint32_t reply_first, reply_count, reply_room;
@@ -318,6 +326,7 @@ void flows_hear(Spray *spray, const Head *head, double now_s);
 void pieces_arrive(Pump *pump, const uint8_t *back, const Head *head, int count, const uint8_t *bytes, size_t stride,
                    double arrived_s);
 void bare_arrive(Pump *pump, const uint8_t *back, const void *datagram, double arrived_s); /* any other, checked */
+double arrivals_look(Pump *pump, double now_s);
 void slots_clear(Pump *pump, Channel *channel, bool only_partial);
 
 /* pieces.c; these run without the lock */

@@ -211,14 +211,21 @@ static void defer(Spray *spray, Unit *unit, double at_s) {
     flow_stir(spray, unit->message->flow);
 }
 
+static int missing_of(const Unit *unit) {
+    int missing = 0;
+    for (int i = 0; i < unit->count; i++) missing += !has_bit(unit->message->got, unit->first + i);
+    return missing;
+}
+
 static void overdue(Pump *pump, Unit *unit, double now_s) {
     Spray *spray = pump->spray;
     Channel *channel = unit->message->channel;
     Flow *flow = unit->message->flow;
     land(pump, unit);
-    flow_lost(flow, unit->bytes);
+    int bytes = unit->bytes * missing_of(unit) / unit->count;
+    flow_lost(flow, bytes);
     way_lost(pump, unit, now_s);
-    gauge_lost(pump, unit->message, unit->draw, unit->bytes);
+    gauge_lost(pump, unit->message, unit->draw, bytes);
     if (unit->tries >= SILENT_TRIES && channel->heard_s < unit->sent_s) channel_fall_silent(pump, channel, now_s);
     defer(spray, unit, unit->sent_s + DEFERRAL * flow->queue_s);
 }
@@ -238,6 +245,12 @@ static int count_news(const Message *message, const Receipt *receipt) {
     return news;
 }
 
+static void take_news(Message *message, const Receipt *receipt) {
+    message->missing -= count_news(message, receipt);
+    for (int i = 0; i < MOST_BURST && receipt->first + i < message->next; i++)
+        if (receipt->got >> i & 1) set_bit(message->got, receipt->first + i);
+}
+
 /* Its receiver has lost the pieces that it had, as by a restart. */
 static void start_again(Pump *pump, Message *message) {
     EACH(node, &message->units) unit_end(pump, OWNER(node, Unit, in_message));
@@ -251,8 +264,7 @@ static void start_again(Pump *pump, Message *message) {
 /* Its pieces take one way, and so keep their order: those that the last has passed are lost. */
 static void answer(Pump *pump, Unit *unit, bool is_whole, Delay delay, double now_s) {
     Message *message = unit->message;
-    int lost = 0;
-    for (int i = 0; i < unit->count && !is_whole; i++) lost += !has_bit(message->got, unit->first + i);
+    int lost = is_whole ? 0 : missing_of(unit);
     if (lost) gauge_lost(pump, message, unit->draw, unit->bytes * lost / unit->count);
     way_report(pump, message->channel, unit->draw, unit->bytes, delay.queue_s + pump->spray->noise_s);
     if (unit->timer >= 0) way_answered(pump, unit, delay.queue_s, delay.trip_s), land(pump, unit);
@@ -269,6 +281,10 @@ void unit_hear(Pump *pump, const Receipt *receipt, double arrived_s) {
     if (receipt->label.kind == ECHO) return ways_echoed(pump, channel, receipt, arrived_s);
     Message *message = message_of(channel, receipt->label.message);
     bool is_known = message && receipt->first < message->next;
+    if (!receipt->label.count && !receipt->verdict) {
+        if (is_known && count_news(message, receipt) < message->missing) take_news(message, receipt);
+        return;
+    }
     int bytes = is_known ? pieces_bytes(message->length, message->piece_bytes, receipt->first, receipt->label.count) : 0;
     Delay delay = delay_measure(spray, channel, receipt, bytes, arrived_s);
     delay.trip_s = now_s - delay.sent_s;
@@ -285,9 +301,7 @@ void unit_hear(Pump *pump, const Receipt *receipt, double arrived_s) {
         if (unit && unit->tries > 1) start_again(pump, message);
         return;
     }
-    message->missing -= news;
-    for (int i = 0; i < MOST_BURST && receipt->first + i < message->next; i++)
-        if (receipt->got >> i & 1) set_bit(message->got, receipt->first + i);
+    take_news(message, receipt);
     Draw draw = {receipt->label.end, receipt->label.port};
     gauge_arrived(pump, channel, message->flow, draw, bytes, delay);
     if (!unit || unit->timer < 0) gauge_lost(pump, message, draw, -bytes);
@@ -312,7 +326,7 @@ double spray_look(Pump *pump, double now_s) {
         }
     }
     EACH(node, &spray->stirred) flow_admit(pump, OWNER(node, Flow, stirred));
-    double next_s = fmin(channels_look(pump, now_s), spray->wake_s);
+    double next_s = fmin(fmin(channels_look(pump, now_s), arrivals_look(pump, now_s)), spray->wake_s);
     if (!pump->most_threads && !spray->is_announced && spray_is_ready(pump)) {
         spray->is_announced = true;
         post(pump, (Event){.kind = OUTPUT});
