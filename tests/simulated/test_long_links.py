@@ -10,7 +10,6 @@ from benchmarks import clusters
 from benchmarks.fabrics import sites
 from benchmarks.link_faults import link_fault
 from benchmarks.simulated import Scene, simulate
-from tests.open_bugs import still_open
 
 MIB = 1 << 20
 TRIPS_OF_A_STEP = 3.5  # for the go-ahead, the last frame and the commit
@@ -29,16 +28,13 @@ def sending_ratio(steps, trip_s):
     return median((step.time_s - TRIPS_OF_A_STEP * trip_s) / step.bound_s for step in steps)
 
 
-PAST_ITS_LIMIT = still_open("on this course it takes 1.46", r"< 1\.45", AssertionError)
-
-
 # Only losses tell a hash's links apart, and those near a step's end cost it some round trips.
 @pytest.mark.parametrize(
     ("trip_s", "routing", "most"),
     [
         (0.002, "ecmp", 1.15),
         (0.012, "static", 1.1),
-        pytest.param(0.012, "ecmp", 1.45, marks=PAST_ITS_LIMIT),
+        (0.012, "ecmp", 1.45),
     ],
 )
 def test_healthy_long_links_are_filled_and_not_rated_slow(trip_s, most, routing):

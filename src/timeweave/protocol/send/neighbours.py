@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 
 
 WAYS = 4  # of a path: its own, and by neighbours
-GAIN = 0.8  # of weight in a step, for frames that are later by a whole step
+GAIN = 1.5  # of weight in a step, for frames that are later by a whole step
 RELAY_FRAMES = 1  # by which a neighbour must be sooner, since it adds a leg
 MEMORY_STEPS = 3  # after which a late address that has had no frames is tried again
 

@@ -10,7 +10,7 @@
 static const double RELAYS_WINDOW_BYTES = 256 << 10; /* at first: a relay knows nothing of the step */
 
 void flow_init(Flow *flow) {
-    *flow = (Flow){.window_bytes = INFINITY, .wake_s = INFINITY};
+    *flow = (Flow){.window_bytes = INFINITY, .slack = 1, .wake_s = INFINITY};
     Node *nodes[] = {&flow->node, &flow->stirred, &flow->line, &flow->fresh, &flow->late};
     for (size_t i = 0; i < sizeof nodes / sizeof *nodes; i++) list_init(nodes[i]);
 }
@@ -52,10 +52,11 @@ static void begin(Pump *pump, Run *run) {
     flow->queue_s = fmin(QUEUE_SHARE * FULL_QUEUE_BYTES * busy_s / bytes, STEP_SHARE * flow->span_s);
     flow->trip_s = 2 * latencies / bytes + 3 * spray->noise_s + flow->queue_s + 4 * spray->given.datagram_bytes * busy_s / bytes;
     flow->usual_trip_s = flow->trip_s;
+    flow->slack = within(SLACK_TARGETS * (flow->queue_s + spray->noise_s) / flow->trip_s, LEAST_SLACK, 1);
     double usual_bytes = fmin(bytes * run->coding.ratio * flow->trip_s / flow->span_s, bytes) + spray->given.datagram_bytes;
     flow->usual_bytes = usual_bytes * flow->span_s;
     flow->least_bytes = fmax(LEAST_WINDOW * usual_bytes, spray->given.datagram_bytes);
-    flow->window_bytes = is_new ? usual_bytes : within(flow->window_bytes, LEAST_OPENING * usual_bytes, MOST_OPENING * usual_bytes);
+    flow->window_bytes = is_new ? usual_bytes : within(flow->window_bytes, LEAST_OPENING * usual_bytes, slackened(flow, MOST_OPENING) * usual_bytes);
 }
 
 void flow_leave(Pump *pump, Run *run) {
@@ -136,7 +137,7 @@ static double boldness(const Flow *flow) {
 }
 
 void flow_lost(Flow *flow, int bytes) {
-    flow->window_bytes = fmax(flow->window_bytes - LOSS_CUT * bytes / boldness(flow), flow->least_bytes);
+    flow->window_bytes = fmax(flow->window_bytes - LOSS_CUT * sqrt(flow->slack) * bytes / boldness(flow), flow->least_bytes);
 }
 
 void flow_answered(Spray *spray, Flow *flow, const Channel *channel, int bytes, Delay delay) {
@@ -146,7 +147,7 @@ void flow_answered(Spray *spray, Flow *flow, const Channel *channel, int bytes, 
     double lag = flow->lag_s ? flow->lag * flow->span_s / flow->trip_s + LAG_BIAS : 0;
     double target_s = usual_s * boldness(flow) * within(1 + LAG_GAIN * lag, LEAST_TARGET, MOST_TARGET);
     double change = GROWTH * within((target_s - fmax(delay.queue_s, 0)) / fmin(flow->trip_s, DELAY_TARGETS * usual_s), -LEAST_CHANGE, 1);
-    if (change < 0 || flow->flying_bytes > FILLED * flow->window_bytes)
+    if (change < 0 || flow->flying_bytes > slackened(flow, FILLED) * flow->window_bytes)
         flow->window_bytes = fmax(flow->window_bytes + change * bytes, flow->least_bytes);
     flow->trip_s += (fmax(delay.trip_s, STAMP_S) - flow->trip_s) * fmin(bytes / flow->window_bytes / 2, 0.1);
 }

@@ -28,6 +28,8 @@
 #define MOST_OPENING 1.25  /* and however large, as when the others had ended */
 #define FILLED 0.63       /* of a window, which must be in flight for it to grow */
 #define CATCH_UP 2.7      /* windows in a round trip, at most, so that a window is no burst */
+#define SLACK_TARGETS 4.0 /* on a longer round trip, those three margins shrink: a queue holds little of its window */
+#define LEAST_SLACK 0.1
 #define AHEAD 1.25        /* windows of frames are built, so that threads can work while others send */
 #define FAIRNESS 0.5      /* the power of its need by which a flow's target rises, so that windows follow timetables */
 #define LEAST_NEED 0.5    /* its need is what its timetable asks for, over its window */
@@ -52,14 +54,14 @@
 #define MOVING 3.0        /* how readily a way gives place to a quicker one */
 #define JUMPING 1.0       /* and to a far quicker one */
 #define SURE_NOISES 1.0   /* by which a way must be quicker than another */
-#define LOOK_AHEAD 0.65    /* round trips, by which scouts go before a frame to a host that has lately had none */
+#define LOOK_AHEAD 0.9    /* round trips, by which scouts go before a frame to a host that has lately had none */
 #define FRESH_TRIPS 2.0   /* for which what a way has met still holds */
 #define BUSY_TRIPS 4.0    /* a way that rests for longer gets no scouts beside its units */
 #define CHALLENGERS 1.0   /* new ways that those scouts try, beside the last frame's */
 #define AHEAD_SCOUTING 5.5 /* the chance of that, over the share of its target that the rack's queue is */
-#define AHEAD_MOVING 0.14  /* the chance that a frame takes one, for each round trip that it would gain */
+#define AHEAD_MOVING 0.28  /* the chance that a frame takes one, for each round trip that it would gain */
 #define LOST_AHEAD 1.0    /* of its wait, the queue that a scout is taken to have met if it has not come back */
-#define AHEAD_JUMPING 0.7 /* and for one that is far quicker */
+#define AHEAD_JUMPING 1.0 /* and for one that is far quicker */
 #define DELAY_TARGETS 3.0 /* a longer round trip makes a window no slower to move */
 #define LEAST_CHANGE 2.2  /* times its growth, by which a window shrinks at most */
 #define SCOUTED_BYTES 100e3 /* that may follow one scout */
@@ -175,6 +177,7 @@ struct Flow {
     double window_bytes, least_bytes, flying_bytes;
     double usual_bytes;  /* the window that its timetable needs, at one timetable a second */
     double queued_bytes; /* of frames that have passed the line, and have yet to leave */
+    double slack;        /* from 0 to 1: how far its window may be from what it uses */
     double queue_s;      /* its target, less the noise; 0 if each channel has its own */
     double trip_s, usual_trip_s, span_s;
     double progress;     /* of its latest frame, on the timetable */
@@ -242,6 +245,8 @@ static inline bool is_accepted(const Channel *channel) { return channel->id & 1;
 
 /* Its payload is still in a rank's buffer, which may be read only while its send is wanted and keeps its run busy. */
 static inline bool message_lies_in_rank(const Message *message) { return message->rest && message->rest->lender == message->body; }
+
+static inline double slackened(const Flow *flow, double factor) { return 1 + (factor - 1) * flow->slack; }
 
 /* Of so many pieces from this one on. */
 static inline int pieces_bytes(int length, int piece_bytes, int first, int count) {

@@ -142,7 +142,7 @@ static void launch(Pump *pump, Unit *unit, Burst *burst, double now_s) {
     unit->sent_s = now_s, unit->due_s = now_s + patience_s(spray, unit), unit->tries++;
     take_off(spray, unit);
     TALLY(pump, channel->ends[unit->draw.end].lane + SOURCE_AT, sent, unit->count);
-    flow->free_s = fmax(flow->free_s, now_s - 3 * spray->noise_s) + unit->bytes * flow->trip_s / (CATCH_UP * flow->window_bytes);
+    flow->free_s = fmax(flow->free_s, now_s - 3 * spray->noise_s) + unit->bytes * flow->trip_s / (slackened(flow, CATCH_UP) * flow->window_bytes);
     *burst = (Burst){
         .way = way_of(channel, unit->draw),
         .count = unit->count,
