@@ -19,6 +19,7 @@ from scipy.sparse.csgraph import connected_components, dijkstra
 from tests.graphs import random_workload
 from tests.simulation.experts import TokenJob, with_experts
 from tests.simulation.gateways import gateway_workload
+from tests.simulation.hashing import HashedHost
 from tests.simulation.job import Controller, Job, Version, require
 from tests.simulation.network import Network
 from timeweave.plan.api import plan, plan_fallback
@@ -35,11 +36,15 @@ FATAL = ("kill", "restart", "freeze", "isolate", "leave")
 
 
 @lru_cache(4)
-def versions(number: int, experts: bool = False, gateways: bool = False) -> list[Version]:
+def versions(
+    number: int, experts: bool = False, gateways: bool = False, hashed: bool = False
+) -> list[Version]:
     """Two different verified schedules for a random workload."""
     workload = random_workload(number, max_hosts=7, block_bytes=BLOCK_BYTES)
     workload = gateway_workload(number, BLOCK_BYTES) if gateways else workload
     workload = with_experts(workload, number) if experts else workload
+    if hashed:
+        workload = replace(workload, topology=replace(workload.topology, routing="ecmp"))
     finish_s = plan_fallback(workload)[1].finish_s
     topology = workload.topology.slowed(STEP_S / finish_s if finish_s else 1)
     workload = replace(workload, topology=topology, message_cost_s=0.0)
@@ -140,12 +145,13 @@ def run_history(
     can_reform: bool = True,
     gateways: bool = False,
     timeout_s: float | None = None,
+    hashed: bool = False,
 ) -> str:
     """How it ended. Raises Violation if a promise breaks. Storms stop at `calm_s`."""
     random = Random(seed)
-    first, other = random.sample(versions(seed // SEEDS_A_WORKLOAD, experts, gateways), 2)
+    first, other = random.sample(versions(seed // SEEDS_A_WORKLOAD, experts, gateways, hashed), 2)
     workload = first.schedule.workload
-    network = Network(workload.topology, seed, Controller(first))
+    network = Network(workload.topology, seed, Controller(first), HashedHost if hashed else None)
     ranks, rng = sum(workload.ranks), np.random.default_rng(seed)
     dtype = np.dtype(random.choice(["float32", "float32", "int32", "bfloat16"]))
 
@@ -191,7 +197,7 @@ def run_history(
     if outlasted and (network.corruption or network.resets) and calm_s == inf:
         # A connection that breaks every few frames has a ceiling on its rate, and a step that
         # needs more must fail at its limit. The same history must be clean if the storm ends.
-        run_history(seed, STORM_S, experts, can_reform, gateways, timeout_s)
+        run_history(seed, STORM_S, experts, can_reform, gateways, timeout_s, hashed)
         return OUTLASTED
     return judge(job, state, story)
 
@@ -232,8 +238,10 @@ def main(run: Callable[[int], str] = run_history) -> None:
     parser.add_argument("--experts", action="store_true", help="dispatch and combine tokens")
     parser.add_argument("--no-reform", action="store_true", help="as under PyTorch: two flights")
     parser.add_argument("--gateways", action="store_true", help="relays copy, sum and die")
+    parser.add_argument("--hashed", action="store_true", help="switches hash, so frames are sprayed")
     arguments = parser.parse_args()
     run = partial(run, gateways=True) if arguments.gateways else run
+    run = partial(run, hashed=True) if arguments.hashed else run
     run = partial(run, can_reform=False) if arguments.no_reform else run
     run = partial(run, experts=True) if arguments.experts else run
     seeds = range(arguments.first, arguments.first + arguments.histories)

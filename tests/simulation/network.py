@@ -62,13 +62,17 @@ class Network:
 
     def _lane_of(self, route: Route) -> bytes:
         assert self.fabric.table.route_class(route) is not None, "the fabric has no such route"
+        return self._named(route)
+
+    def _named(self, route: Route) -> bytes:
         if route not in self._lanes:
             self._lanes[route] = len(self.routes).to_bytes(LANE_BYTES, "little")
             self.routes.append(route)
         return self._lanes[route]
 
     def lane_back(self, route: Route) -> bytes:
-        return self._lane_of(tuple(link ^ 1 for link in reversed(route)))
+        """Answers return over the absent half of a one-way link too."""
+        return self._named(tuple(link ^ 1 for link in reversed(route)))
 
     def route(self, lane: bytes) -> Route:
         return self.routes[int.from_bytes(lane[:-1], "little")]  # the last byte is a stripe
@@ -375,12 +379,14 @@ class Host:
             end.out.on_room = partial(self.post, partial(self.output, handle), self.node)
 
     def _spray(self, burst: Burst) -> None:
-        network, size = self.network, burst.datagram_bytes
+        network, node, size = self.network, self.node, burst.datagram_bytes
         route = self.hashed_route(burst.lane, burst.port)
         target = network.hosts[network.fabric.table.head[route[-1]]]
         back = network.lane_back(network.route(burst.lane))
 
         def arrive(data: bytes) -> None:
+            if not target.node:  # its kernel says so, and this agent then knocks by TCP
+                self.post(partial(self.pump.open, burst.lane[:-1] + b"\0", prod=True), node)
             target.post(lambda: target.pump.push_burst(back, network.damage(data)), target.node)
 
         for data in (burst.data[at : at + size] for at in range(0, len(burst.data), size)):

@@ -1,0 +1,188 @@
+"""Frames as datagrams, between pumps in memory. harness/wires.h has a worse network."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from tests.pump.rig import Host, Rig, lane_to, noise, stream
+from timeweave.errors import TimeweaveError
+from timeweave.pump.tables import RECEIVE, SEND
+
+SIZE, FRAME_BYTES, PORTS, HEAD_BYTES = 1 << 20, 100_000, 16, 48
+PIECE_NUMBER = slice(36, 38)  # in a head
+LATENCY_S, RATE = 0.01, 1e8  # a turn of the rig is half of that latency
+
+
+class Sprayer(Host):
+    def __init__(self, rig, number, datagram_bytes=8972, seed=0):
+        super().__init__(rig, number, len(rig.hosts), 0)
+        self.pump.spray(2 * seed + number, datagram_bytes, 65_000, PORTS)
+        assert self.net.spray(True)
+        self.sent = []  # its bursts
+        self.carry = lambda burst: [burst.data]  # gives what arrives of one
+        rig.hosts[number] = self
+        rig.callback(self.pump.close)
+
+    def path(self, *hosts):
+        return self.net.add_path(hosts[-1], hosts, self.way(*hosts), LATENCY_S, RATE)
+
+    def output(self, handle):
+        while burst := self.pump.pull_burst():
+            self.sent.append(burst)
+            for data in self.carry(burst):
+                far = self.rig.hosts[burst.lane[0]].pump
+                far.push_burst(lane_to(self.number), data, burst.datagram_bytes)
+
+    @property
+    def payload_bytes(self):
+        return sum(len(burst.data) for burst in self.sent if has_payload(burst))
+
+
+def has_payload(burst):
+    return len(burst.data) > 2 * HEAD_BYTES
+
+
+def datagrams(burst):
+    size = burst.datagram_bytes
+    return [burst.data[at : at + size] for at in range(0, len(burst.data), size)]
+
+
+@pytest.fixture
+def rig():
+    with Rig(3, threads=0) as rig:
+        for number in range(3):
+            Sprayer(rig, number)
+        yield rig
+
+
+def start(rig, *relays, seed=0, step=0):
+    """Returns both runs, and a function that waits for them and checks the bytes."""
+    near, far = rig.hosts[:2]
+    data, out = noise(SIZE, seed), np.zeros(SIZE, np.uint8)
+    receiving = far.start(stream(RECEIVE, 0, SIZE, FRAME_BYTES), [out], [], step)
+    sending = near.start(stream(SEND, 1, SIZE, FRAME_BYTES), [data], [near.path(*relays, 1)], step)
+
+    def finish():
+        rig.until(lambda: receiving.whole and not sending.progress().unacknowledged)
+        assert (out == data).all()
+
+    return sending, receiving, finish
+
+
+@pytest.mark.parametrize("relays", [(), (2,)])
+@pytest.mark.parametrize("datagram_bytes", [548, 1472, 8972, 65_000])
+def test_frames_are_exact_at_any_mtu_and_are_sent_once(rig, datagram_bytes, relays):
+    near = Sprayer(rig, 0, datagram_bytes)
+    start(rig, *relays)[-1]()
+    assert max(burst.datagram_bytes for burst in near.sent) == datagram_bytes
+    assert near.payload_bytes < 1.01 * SIZE * datagram_bytes / (datagram_bytes - HEAD_BYTES)
+
+
+@pytest.mark.parametrize("lost", [0, 1, -1])
+def test_only_the_pieces_that_are_lost_go_again(rig, lost):
+    near, count = Sprayer(rig, 0, 1472), Counter()
+
+    def carry(burst):
+        pieces = datagrams(burst)
+        if len(pieces) > 2:
+            count["lost"] += len(pieces.pop(lost))
+        return pieces
+
+    near.carry = carry
+    sending, _, finish = start(rig)
+    finish()
+    assert count["lost"] and near.payload_bytes < 1.04 * SIZE + count["lost"]
+    assert not sending.lost
+
+
+def test_source_ports_that_lose_everything_are_left(rig):
+    near = rig.hosts[0]
+    near.carry = lambda burst: [burst.data] * (burst.port % 2)
+    for step in range(4):
+        near.sent.clear()
+        sending, receiving, finish = start(rig, step=step)
+        finish()
+        sending.stop(True), receiving.stop(True)
+    assert near.payload_bytes < 1.15 * SIZE  # even shares would take twice the size
+
+
+def test_a_silent_host_gets_only_scouts_and_then_all_of_its_frames(rig):
+    near = rig.hosts[0]
+    near.carry = lambda burst: []
+    sending, _, finish = start(rig)
+    rig.until(lambda: rig.now_s > 1)
+    near.sent.clear()
+    rig.until(lambda: rig.now_s > 3)
+    assert 0 < len(near.sent) < 100 and not near.payload_bytes
+    assert len(sending.unanswered(1.0))  # so that Python can try other paths
+    near.carry = lambda burst: [burst.data]
+    finish()
+
+
+def test_a_host_that_stays_silent_loses_its_frames(rig):
+    rig.hosts[0].carry = lambda burst: []
+    sending, *_ = start(rig)
+    rig.until(lambda: sending.lost)
+    assert 10 < rig.now_s < 11
+
+
+def test_datagrams_of_an_agent_that_has_restarted_change_nothing(rig):
+    """Its step has the same name, and the old one's datagrams never end a frame."""
+    old = rig.hosts[0]
+    old.carry = lambda burst: [it for it in datagrams(burst) if it[PIECE_NUMBER] != bytes(2)]
+    _, receiving, _ = start(rig, seed=1)
+    rig.until(lambda: old.payload_bytes > SIZE / 2)
+    stale = [datagram for burst in old.sent for datagram in old.carry(burst)]
+    receiving.stop(False)
+    new, far = Sprayer(rig, 0, seed=1), rig.hosts[1]
+
+    def carry(burst):
+        for datagram in stale:
+            far.pump.push_burst(lane_to(0), datagram)
+        return [burst.data]
+
+    new.carry = carry
+    sending, _, finish = start(rig, seed=2)
+    finish()
+    assert stale and not sending.lost
+
+
+def test_a_receiver_that_restarts_within_a_frame_gets_all_of_it(rig):
+    near, far = rig.hosts[:2]
+    data, out = noise(SIZE), np.zeros(SIZE, np.uint8)
+    near.carry = lambda burst: [burst.data] * (near.payload_bytes < SIZE / 2)
+    sending = near.start(stream(SEND, 1, SIZE, SIZE), [data], [near.path(1)])
+    rig.until(lambda: near.payload_bytes > SIZE / 2)
+    rig.linger()
+    far, near.carry = Sprayer(rig, 1, seed=1), lambda burst: [burst.data]
+    receiving = far.start(stream(RECEIVE, 0, SIZE, SIZE), [out], [])
+    rig.until(lambda: not sending.progress().unacknowledged)
+    assert receiving.whole and (out == data).all()
+
+
+def test_a_damaged_frame_reaches_no_rank_and_is_reported(rig):
+    near, far = rig.hosts[:2]
+    near.carry = lambda it: [it.data[:-1] + bytes([it.data[-1] ^ has_payload(it)])]
+    out = np.zeros(SIZE, np.uint8)
+    far.start(stream(RECEIVE, 0, SIZE, FRAME_BYTES), [out], [])
+    sending = near.start(stream(SEND, 1, SIZE, FRAME_BYTES), [noise(SIZE)], [near.path(1)])
+    rig.until(lambda: np.count_nonzero(sending.unanswered(0)["lost"]) == SIZE // FRAME_BYTES + 1)
+    assert not out.any()
+
+
+def test_datagrams_keep_to_the_allowed_ports_unless_none_of_those_is_answered(rig):
+    near, far = rig.hosts[:2]
+    near.pump.allow_ports(lane_to(1), 0b0110), far.pump.allow_ports(lane_to(0), 0b1000)
+    sending, receiving, finish = start(rig)
+    finish()
+    assert {it.port for it in near.sent} <= {1, 2} and {it.port for it in far.sent} == {3}
+    sending.stop(True), receiving.stop(True)
+    far.carry = lambda burst: [burst.data] * (burst.port != 3)
+    start(rig, step=1)[-1]()
+
+
+@pytest.mark.parametrize("given", [(100, 65_000, 8), (9000, 1000, 8), (1472, 65_000, 0)])
+def test_impossible_sizes_are_refused(rig, given):
+    with pytest.raises(TimeweaveError, match="cannot leave in bursts"):
+        rig.hosts[0].pump.spray(1, *given)
