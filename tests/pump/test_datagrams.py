@@ -132,7 +132,7 @@ def test_datagrams_of_an_agent_that_has_restarted_change_nothing(rig):
     old = rig.hosts[0]
     old.carry = lambda burst: [it for it in datagrams(burst) if it[PIECE_NUMBER] != bytes(2)]
     _, receiving, _ = start(rig, seed=1)
-    rig.until(lambda: old.payload_bytes > SIZE / 2)
+    rig.until(lambda: old.payload_bytes > SIZE / 20)
     stale = [datagram for burst in old.sent for datagram in old.carry(burst)]
     receiving.stop(False)
     new, far = Sprayer(rig, 0, seed=1), rig.hosts[1]

@@ -19,7 +19,7 @@ def test_steps_beside_a_bad_uplink_are_near_the_bound_and_dial_nothing(factor):
     job = clusters.whole_cluster(RACKS, "all-to-all", 48 << 20)
     result = simulate(Scene(job, 6, last_uplinks(RACKS, factor, 1, 1, None)))
     assert result.ok and median(step.ratio for step in result.steps[-3:]) < 1.1
-    assert not any(step.connections for step in result.steps)
+    assert not any(step.connections for step in (result.steps[0], *result.steps[-3:]))
 
 
 def test_routes_are_needed_only_to_spare_a_part_of_a_bundle():

@@ -238,7 +238,9 @@ def main(run: Callable[[int], str] = run_history) -> None:
     parser.add_argument("--experts", action="store_true", help="dispatch and combine tokens")
     parser.add_argument("--no-reform", action="store_true", help="as under PyTorch: two flights")
     parser.add_argument("--gateways", action="store_true", help="relays copy, sum and die")
-    parser.add_argument("--hashed", action="store_true", help="switches hash, so frames are sprayed")
+    parser.add_argument(
+        "--hashed", action="store_true", help="switches hash, so frames are sprayed"
+    )
     arguments = parser.parse_args()
     run = partial(run, gateways=True) if arguments.gateways else run
     run = partial(run, hashed=True) if arguments.hashed else run
