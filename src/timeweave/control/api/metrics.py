@@ -31,6 +31,11 @@ SOLVE_SECONDS = Histogram(
     ["kind"],
     buckets=(0.05, 0.1, 0.25, 0.5, 1, 2, 4, 8, 16, 32, 64, 128),
 )
+PORT_COUNTS = (  # written directly, as the links' are
+    ("sent_packets", "sent", "Packets of data that left by a host's port"),
+    ("lost_packets", "lost", "Those of them that were lost on their way"),
+    ("damaged_frames", "damaged", "Frames that came in by the port, and failed their check"),
+)
 
 
 def _gauge(name: str, text: str, labels: list[str], values: Mapping) -> GaugeMetricFamily:
@@ -105,25 +110,28 @@ class _Snapshot(Collector):
             for host, counters in agents.items():
                 family.add_metric([host], getattr(counters, name))
             yield family
-        for name, field, text in (
-            ("sent_packets", "sent", "Packets of data that left by a host's port"),
-            ("lost_packets", "lost", "Those of them that were lost on their way"),
-            (
-                "damaged_frames",
-                "damaged",
-                "Frames that came in by the port, and failed their check",
-            ),
-        ):
-            family = CounterMetricFamily(f"timeweave_port_{name}", text, labels=["link", "name"])
-            for port in (port for counters in agents.values() for port in counters.ports):
-                family.add_metric([str(port.link), port.name], getattr(port, field))
-            yield family
 
 
 def render(health: Health, status: Status | None, agents: Mapping[str, Counters]) -> bytes:
     registry = CollectorRegistry()
     registry.register(_Snapshot(health, status, agents))
-    return generate_latest(REGISTRY) + generate_latest(registry)
+    return generate_latest(REGISTRY) + generate_latest(registry) + _render_ports(agents)
+
+
+def _render_ports(agents: Mapping[str, Counters]) -> bytes:
+    ports, lines = [port for counters in agents.values() for port in counters.ports], []
+    labels = [f'{{link="{port.link}",name="{_escaped(port.name)}"}}' for port in ports]
+    for name, field, text in PORT_COUNTS if ports else ():
+        metric = f"timeweave_port_{name}_total"
+        lines.append(f"# HELP {metric} {text}\n# TYPE {metric} counter\n")
+        lines += (
+            f"{metric}{it} {getattr(p, field)}\n" for it, p in zip(labels, ports, strict=True)
+        )
+    return "".join(lines).encode()
+
+
+def _escaped(name: str) -> str:
+    return name.replace("\\", "\\\\").replace('"', '\\"')
 
 
 @dataclass(eq=False)
@@ -160,7 +168,7 @@ def render_totals(totals: Totals, topology: Topology) -> bytes:
 def _render_links(busy_s: np.ndarray, topology: Topology) -> bytes:
     """Written directly, since the library would hold up a leader for a second on 100,000 links."""
     metric = "timeweave_link_busy_seconds_total"
-    names = [name.replace("\\", "\\\\").replace('"', '\\"') for name in topology.names]
+    names = list(map(_escaped, topology.names))
     links = np.flatnonzero(busy_s)
     columns = (links, topology.tail[links], topology.head[links], busy_s[links])
     lines = (

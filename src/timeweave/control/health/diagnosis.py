@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 from math import inf
 from statistics import median_low
@@ -15,6 +16,9 @@ from timeweave.remote.health import GroupDelays, Lost, Symptom, Vitals
 
 # A host that stands still also calls late and seems to have dead ports, so these are in order.
 CAUSES_FIRST: tuple[Symptom, ...] = ("stalls", "packets", "ports", "late")
+OWN = -1  # in place of a group, for what hosts say of themselves
+
+Key = tuple[str, Symptom]
 
 
 @dataclass
@@ -61,8 +65,9 @@ class Diagnosis:
         self.job, self.move_s = job, tuning.MOVE_S
         self.heard_s = self.span_s = 0.0
         self._broken_s = -inf  # until when a dead link between switches explains lost packets
-        self._accounts: dict[tuple[int, str, Symptom], Account] = {}  # by group; 0 for the host's
-        self._overruns: dict[int, tuple[float, float]] = {}  # by group: a share, and until when
+        self._accounts: dict[int, dict[Key, Account]] = {}  # by group, or else `OWN`
+        self._overrun = 0, 0.0, -inf  # the group that loses most, its share, and until when
+        self._ailing_hosts, self._ailing_s = dict[str, Symptom](), -inf
         self._readings: dict[str, Reading] = {}
         self._loads: dict[str, float] = {}  # the greater of each host's last two
         self._peers, self._peers_s = Reading(), -inf
@@ -74,22 +79,24 @@ class Diagnosis:
             self._broken_s = now_s + max(2 * delays.span_s, tuning.CURRENT_S)
         latest_s = max((it.lost_s for it in delays.hosts if it.symptom == "late"), default=0)
         share = (delays.overrun_s + latest_s) / delays.span_s
-        self._overruns[delays.group_id] = share, now_s + max(2 * delays.span_s, tuning.CURRENT_S)
+        if delays.group_id == self._overrun[0] or share >= self.overrun(now_s):
+            until_s = now_s + max(2 * delays.span_s, tuning.CURRENT_S)
+            self._overrun = delays.group_id, min(share, 1.0), until_s
+        accounts = self._accounts.setdefault(delays.group_id, {})
         costs, charges, ailing = [], {}, self._ailing(now_s)
         for it in delays.hosts:
-            key, lost_s = (delays.group_id, it.host, it.symptom), it.lost_s
+            key, lost_s = (it.host, it.symptom), it.lost_s
             if it.symptom == "late":
                 work = self._load_ratio(it.host, now_s)
                 extra_s = tuning.WORK_PER_BYTE * max(work - 1, 0) * delays.computing_s
                 if work >= tuning.HEAVY:
-                    self._accounts.pop(key, None)
+                    accounts.pop(key, None)
                 lost_s = 0.0 if work >= tuning.HEAVY else max(lost_s - extra_s, 0)
                 costs.append(Lost("load", it.lost_s - lost_s, it.host, it.rank))
             costs.append(Lost(ailing.get(it.host, it.symptom), lost_s, it.host, it.rank))
             charges[key] = lost_s, it.longest_s
-        idle = (key for key in self._accounts if key[0] == delays.group_id)
-        for key, charge in (dict.fromkeys(idle, (0.0, 0.0)) | charges).items():
-            self._charge(key, *charge, delays.span_s, now_s)
+        for key, charge in (dict.fromkeys(accounts, (0.0, 0.0)) | charges).items():
+            self._charge(accounts, key, *charge, delays.span_s, now_s)
         return costs + _other_costs(delays, ailing)
 
     def hear_host(
@@ -113,25 +120,26 @@ class Diagnosis:
         ratio = min(max(len(self._readings) / 4, 2), tuning.LOSSY_RATIO)
         is_lossy = lost_packets > crowding * tuning.LOSSY + ratio * peers.lost_packets
         lossy_s = (is_lossy and now_s > self._broken_s) * overrun * span_s
-        self._charge((0, host, "stalls"), stalled_s, vitals.longest_stall_s, span_s, now_s)
-        self._charge((0, host, "packets"), lossy_s, 0.0, span_s, now_s)
+        accounts = self._accounts.setdefault(OWN, {})
+        self._charge(accounts, (host, "stalls"), stalled_s, vitals.longest_stall_s, span_s, now_s)
+        self._charge(accounts, (host, "packets"), lossy_s, 0.0, span_s, now_s)
 
     def forget(self, host: str) -> None:
         """It has left the launch."""
         self._readings.pop(host, None)
         self._loads.pop(host, None)
-        self._accounts = {key: it for key, it in self._accounts.items() if it.host != host}
+        for accounts in filter(None, self._accounts.values()):
+            for symptom in CAUSES_FIRST:
+                accounts.pop((host, symptom), None)
 
     def overrun(self, now_s: float) -> float:
         """The share of its time that the launch now loses to all hosts and links together."""
-        return min(
-            max((it for it, end_s in self._overruns.values() if now_s < end_s), default=0), 1
-        )
+        return self._overrun[1] * (now_s < self._overrun[2])
 
     def shares(self, now_s: float) -> dict[str, float]:
         """Of the launch's time, by each host that costs it more than the tolerance, sick or not."""
         found: dict[str, float] = {}
-        for it in self._accounts.values():
+        for it in self._all():
             found[it.host] = max(found.get(it.host, 0.0), self.share_of(it, now_s))
         return found
 
@@ -142,38 +150,48 @@ class Diagnosis:
     def sick(self, now_s: float) -> list[Account]:
         """One account for each host, the costliest first."""
         found: dict[str, Account] = {}
-        due = (it for it in self._accounts.values() if it.pays_for(self.move_s))
+        due = (it for it in self._all() if it.pays_for(self.move_s))
         for it in sorted(due, key=lambda it: CAUSES_FIRST.index(it.symptom)):
             if it.symptom != "stalls" or self.overrun(now_s) > tuning.TOLERANCE:
                 found.setdefault(it.host, it)
         return sorted(found.values(), key=lambda it: -self.share_of(it, now_s))
 
     def tidy(self, now_s: float) -> None:
-        self._overruns = {group: it for group, it in self._overruns.items() if now_s < it[1]}
-        self._accounts = {key: it for key, it in self._accounts.items() if is_fresh(it, now_s)}
+        kept = {
+            group: {key: it for key, it in accounts.items() if is_fresh(it, now_s)}
+            for group, accounts in self._accounts.items()
+        }
+        self._accounts = {group: accounts for group, accounts in kept.items() if accounts}
+
+    def _all(self) -> Iterator[Account]:
+        return (it for accounts in self._accounts.values() for it in accounts.values())
 
     def _ailing(self, now_s: float) -> dict[str, Symptom]:
         """The hosts that have lately stood still or lost packets, the worst last."""
-        own = (it for key, it in self._accounts.items() if not key[0])
-        lately = (it for it in own if now_s < it.costly_s + tuning.CURRENT_S)
-        marked = (it for it in lately if it.share > 2 * tuning.TOLERANCE)
-        return {it.host: it.symptom for it in sorted(marked, key=lambda it: it.share)}
+        if now_s > self._ailing_s + tuning.REVIEW_S:
+            own = self._accounts.get(OWN, {}).values()
+            lately = (it for it in own if now_s < it.costly_s + tuning.CURRENT_S)
+            marked = (it for it in lately if it.share > 2 * tuning.TOLERANCE)
+            ordered = sorted(marked, key=lambda it: it.share)
+            self._ailing_hosts, self._ailing_s = {it.host: it.symptom for it in ordered}, now_s
+        return self._ailing_hosts
 
     def _charge(
         self,
-        key: tuple[int, str, Symptom],
+        accounts: dict[Key, Account],
+        key: Key,
         lost_s: float,
         longest_s: float,
         span_s: float,
         now_s: float,
     ) -> None:
-        if not (lost_s or key in self._accounts):
+        if not (lost_s or key in accounts):
             return
-        account = self._accounts.setdefault(key, Account(*key[1:], since_s=now_s - span_s))
+        account = accounts.setdefault(key, Account(*key, since_s=now_s - span_s))
         account.charge(lost_s, longest_s, span_s, now_s)
         account.owed_s = min(account.owed_s, account.longest_s + self.move_s + tuning.RESERVE_S)
         if account.owed_s <= 0:
-            del self._accounts[key]
+            del accounts[key]
 
     def _load_ratio(self, host: str, now_s: float) -> float:
         own, median = self._loads.get(host, 0.0), self._usual(now_s).load_bytes
