@@ -165,6 +165,8 @@ class SliceCutter:
         )
         if not trees and schedule.last_end_ps < tuning.JITTER_S * PS_PER_S:
             frame_bytes = max(frame_bytes, tuning.SHORT_FRAME_BYTES)
+        if topology.routing == "ecmp" and frame_bytes > tuning.BURST_BYTES:
+            frame_bytes -= frame_bytes % tuning.BURST_BYTES
         long_ps = int((topology.latency_ps * long_links(topology))[used].max(initial=0))
         if long_ps:
             frame_bytes = min(frame_bytes, LONG_FRAME_BYTES)

@@ -14,6 +14,7 @@ LONGEST_FRAME_S = 1.0  # on the slowest link, all the same: heartbeats wait behi
 SHARED_FRAME_BYTES = 64 << 10  # the same, where a fast link has many senders
 QUEUE_BYTES = 512 << 10  # what all senders' windows may add to a link: half of a usual queue
 QUEUE_S = 0.25  # the same on a very slow link, whose heartbeats wait in that queue too
+BURST_BYTES = 60 << 10  # of payload that leave as datagrams in one system call, at any MTU
 MAX_FRAME_BYTES = QUEUE_BYTES
 TREE_FANOUT = 16  # children in a wide group's tree: three levels reach 4,096 hosts
 BRIEF_BYTES = 256 << 10  # a step with no more than this on any link needs no pace
