@@ -231,9 +231,8 @@ LONGEST_QUEUE_S = 12.0  # for so long, the silence of a link that was slow may b
 
 # Bonds. The weights of a path's twins follow the rules of pump/native/twins.c
 TWINS = 4  # connections of a path; on two cables, more learn slowly and end no better
-MANY_TWINS = 8  # on more cables, unless each connection needs a traced source port
+MANY_TWINS = 8  # on more cables
 MOST_TWINNED = 64  # paths of one host: so many can even out all the others
-UNEVEN_FROM, UNEVEN_TO = 0.2, 0.8  # shares of its rate that an unevenly hashed bond seems to have
 BOND_QUEUES = 1.5  # times the usual queue, since a bond's cables never fill alike
 FLOOR_ROUNDS, FLOOR_QUEUES = 4, 2  # over which a plain count of what crossed is averaged
 BOND_MARGIN = 0.5  # times the blur, for a first fall: its floor already guards a bond

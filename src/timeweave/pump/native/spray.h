@@ -45,6 +45,7 @@
 #define WINDOW_UNITS 4.0  /* at the least, or a window would be all or nothing */
 #define SHORT_PIECES 8.0  /* times, and the noise, for which a receiver waits for the rest of a unit */
 #define PATIENCE 1.8      /* mean deviations of a round trip, until a unit is overdue */
+#define STALE_TRIPS 2.0   /* with no receipt from a rack, after which scouts' round trips count */
 #define HEDGE 2.0         /* and targets */
 #define BACK_OFF 1.5      /* times its channel's latest round trip, at the least, once it has been overdue twice */
 #define DEFERRAL 50.0     /* targets for which an overdue unit waits behind new ones: it may only be late */
@@ -97,7 +98,7 @@ struct Ends {
 /* What the round trips to one rack have been beyond their paths' own. One pair has too few. */
 typedef struct {
     double queue_s, trip_s, spread_s;
-    double least_s, heard_s;
+    double least_s, heard_s, learned_s;
 } Region;
 
 /* A way as its channel knows it: the place of its end, and its source port. */

@@ -160,8 +160,10 @@ void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arriv
         if (is_same(draw, channel->ahead.usual)) channel->ahead.usual_s = delay.queue_s;
         else if (delay.queue_s < channel->ahead.best_s) channel->ahead.best = draw, channel->ahead.best_s = delay.queue_s;
     }
+    /* Else a host that waits long for each lost unit would never learn that the queues have gone. */
+    bool is_stale = delay.sent_s > region_of(spray, channel)->learned_s + STALE_TRIPS * delay.trip_s;
+    if (!channel->has_good || is_stale) delay_learn(spray, channel, &spray->prompt, delay);
     if (!channel->has_good) {
-        delay_learn(spray, channel, &spray->prompt, delay);
         trust(channel, draw, delay.sent_s, NAN);
     } else if (!echo->label.message && delay.sent_s > channel->rival_s && delay.trip_s < delay_patience_s(spray, channel, &spray->prompt)) {
         channel->rival = draw, channel->rival_s = delay.sent_s, channel->rival_queue_s = fmax(delay.queue_s, 0);
