@@ -4,7 +4,6 @@ import pytest
 
 from benchmarks.clusters import leaf_spine
 from benchmarks.link_faults import last_uplinks
-from tests.open_bugs import still_open
 from tests.simulated.contest import contest
 from timeweave.protocol.coordinate.links import Links
 
@@ -76,14 +75,9 @@ def test_a_link_that_is_really_slow_is_found_while_gradients_are_held():
         assert list(reported.values()) == [pytest.approx(0.25, 0.2)] * 2
 
 
-UNDER_HALF = still_open(
-    "on this course it takes 2.201 times as long", r"< \(2\.2 \*", AssertionError
-)
-
-
 @pytest.mark.parametrize(
     "its_hosts",
-    [pytest.param(range(0, 8, 2), marks=UNDER_HALF), range(1, 8, 2)],
+    [range(0, 8, 2), range(1, 8, 2)],
     ids=["same", "others"],
 )
 def test_another_job_keeps_its_half(racks, its_hosts):

@@ -154,7 +154,9 @@ class Ratings:
         self._slow_s[is_slow] = now
         # A link that is offered less than its rating shows nothing, but is not doubted for ever.
         is_clear = ~is_slow & (seen.units >= tuning.SURE_UNITS)
-        is_clear &= (seen.use * tuning.SLOW > self._factor) | (self._slow_s < now - tuning.FORGET_S)
+        is_clear &= seen.is_full & (seen.use * tuning.USUAL_USE > self._factor) | (
+            self._slow_s < now - tuning.FORGET_S
+        )
         is_new = is_slow & ~is_rated & (self._against == 0)
         self._use += (seen.use - self._use) * np.where(is_new, 1, is_slow / 2)
         belies, is_silent = np.where(is_rated, is_clear, is_slow), seen.units == 0
@@ -177,11 +179,11 @@ class Ratings:
         is_sure = (losses > tuning.SURE_DEVIATIONS * np.sqrt(doubts)) & (share > tuning.LOSSY)
         is_alone = share > tuning.ODD_LOSSES * self._others(share)
         is_alone &= seen.units < self._others(seen.units) / self._others(1.0 * crossed).clip(1)
-        is_alone |= self._members.summed(self._members.is_losing) > 0
         has_queue = (seen.wait > tuning.LONG_WAIT) & ~is_alone | seen.is_held_up
         # Steps that open too fast overfill many queues, too briefly to show in their waits.
         has_queue |= (losses + opposite(losses)) * tuning.ODD_LOSSES < losses.clip(0).sum() * 2
         is_lossy = is_sure & ((self._loss > 0) | ~has_queue & (losing > tuning.AGREEING_SAMPLES))
+        is_lossy |= (self._members.summed(self._members.is_losing) > 0) & (losing > 1)
         self._loss = share * is_lossy * (share < tuning.HEAVY_LOSS) * ~self._has_slow_answers(seen)
 
     def _judge_deaths(self, seen: Reading, now: float) -> np.ndarray:
@@ -205,8 +207,12 @@ class Ratings:
     def _sum_up(self) -> None:
         """Until one of a bundle's links is named, each is taken to be as bad as the whole."""
         members, whole = self._members, self._factor[self._leader]
-        is_named = members.summed((members.factor < 1) | self.outages.links) > 0
-        self._factors = np.where(is_named & (whole > 0), members.factor, whole)
+        # A cable is mostly slow both ways, so one direction may name it for the other.
+        own = np.where(
+            (whole < 1) & (members.factor == 1), opposite(members.factor), members.factor
+        )
+        is_named = members.summed((own < 1) | self.outages.links) > 0
+        self._factors = np.where(is_named & (whole > 0), own, whole)
         loss, is_traced = self._loss[self._leader], members.summed(members.is_losing) > 0
         own = (members.is_losing * loss / members.part.clip(1e-9)).clip(0, 1)
         self._losses = np.where(is_traced, own, loss)
