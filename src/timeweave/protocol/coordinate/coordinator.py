@@ -375,7 +375,7 @@ class Coordinator:
         self._beliefs.told = factors = bundles.factors(ratings.told)
         links.dead[:], links.switches.lost[:] = factors == 0, ratings.outages.lost
         links.measured |= links.dead
-        self._is_contested = self._traffic.is_contested(now - tuning.SILENT_S)
+        self._is_contested = self._traffic.is_contested(now - tuning.SILENT_S, "job", "priority")
         if self._is_contested:
             factors = np.minimum(factors * tuning.HASTE, ratings.speedup * tuning.DIVIDED)
         else:
@@ -464,6 +464,7 @@ class Coordinator:
             paces["deal"] = Deal.AS_IT_IS
         hosts, dealing = int(advised.sum()), bool((paces["deal"] == Deal.BY_USE).any())
         advice = self._common_advice(hosts, dealing, now)
+        advice.divides = bool(self._ratings) and traffic.is_contested(now - tuning.SILENT_S, "job")
         may_rest = hosts >= tuning.QUIET_HOSTS and not links.is_restless
         if self._ratings:
             may_rest = not (self._ratings.is_unsure or links.aside.any())

@@ -173,10 +173,10 @@ class Traffic:
         below = flows["paced"] & (flows["job"] == doing.job) & (flows["priority"] < priority)
         return doing.position < 1 and bool(below.any())
 
-    def is_contested(self, since_s: float) -> bool:
-        """Whether the flows that were heard since then have several jobs, or several priorities."""
+    def is_contested(self, since_s: float, *columns: str) -> bool:
+        """Whether the flows that were heard since then differ in any of these."""
         lately = self.flows["heard_s"] > since_s
-        return any(len(set(self.flows[name][lately].tolist())) > 1 for name in ("job", "priority"))
+        return any(len(set(self.flows[name][lately].tolist())) > 1 for name in columns)
 
     def links_of(self, flows: np.ndarray, column: str = "used") -> np.ndarray:
         """Whether each link has a cell of these flows, which that column marks."""

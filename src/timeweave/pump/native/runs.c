@@ -266,12 +266,24 @@ Run *pump_start(Pump *pump, Program *program, Net *net, const Start *start, uint
     return run;
 }
 
+/* Sends that only wait for their window are no longer due, if the timetable has gone back before them. */
+static void put_off(Run *run) {
+    for (; run->due_count; run->due_count--) {
+        Task *task = &run->tasks[run->due_count - 1];
+        if (task->stage != BLOCKED || !task->in_line || row_of(task)->due_s <= run->start.position_s) return;
+        list_remove(&task->line);
+        task->stage = WAITING, task->in_line = false;
+        task->waits++;
+    }
+}
+
 void pump_pace(Pump *pump, Run *run, double shift_s, double speed, double limit_s) {
     lock(pump);
     double now_s = clock_s(pump);
     if (run->is_long) shift_s = fmin(shift_s, 0); /* no window would hold the burst back */
     run->start.position_s = run_position_s(run, now_s) + shift_s;
     run->paced_s = now_s;
+    if (shift_s < 0) put_off(run);
     if (speed > 0) run->start.speed = run->coding.asked_speed = speed;
     run->start.limit_s = limit_s;
     code_brake(pump, run);
