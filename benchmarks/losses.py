@@ -5,6 +5,7 @@
 The hosts are a shaped testbed's, with a process for each rank. A step is a checked all-to-all. Each
 line is one launch: when the last survivor had its error, had reformed, and had made a good step.
 With `--soak-s`, links fail under full load instead, and any failure of a step is a false alarm.
+The last host's agent also restarts, and the first two agents' memory and descriptors are listed.
 """
 
 from __future__ import annotations
@@ -24,6 +25,7 @@ import numpy as np
 
 import timeweave
 from benchmarks.clusters import leaf_spine, torus
+from benchmarks.soak import private_bytes
 from timeweave.model.faults import Fault
 from timeweave.testbed import api
 
@@ -31,6 +33,7 @@ FAULTS = [
     f"{how}{whom}" for whom in ("", "-root", "-rack") for how in ("kill", "freeze", "cut")
 ] + ["kill-rank", "freeze-rank", "unplug", "freeze-roots-rack"]
 LIMIT_S = 180.0  # for each stage
+WATCHED_RANKS, WATCH_EVERY = 2, 10_000  # whose agents are measured, and the steps between
 WARM_S = 3.0  # of steps before a fault, which comes at a random time in the next second
 
 
@@ -56,6 +59,10 @@ def be_rank(news: Path, block: int, silence_s: float | None) -> None:
         receipt = group.all_to_all(out := np.empty_like(data), data)
         if ((np.array(group.members)[:, None] + state.step) % 251 != out).any():
             say("wrong", group.generation)
+        if me < WATCHED_RANKS and not state.step % WATCH_EVERY:
+            files = len(os.listdir(f"/proc/{group.agent_pid}/fd"))
+            held = f"{private_bytes(group.agent_pid) / 2**20:.1f} MiB and {files} files"
+            say("held", state.step, f"step {state.step}: {held}")
         return group.generation, receipt.fallback
 
     def apply(state: timeweave.State, update: tuple[int, bool]) -> None:
@@ -143,6 +150,7 @@ def soak(bed: api.Testbed, launch: api.Launch, for_s: float, news: News) -> str:
                 Fault("lossy-link", tail=link.tail, head=link.head, loss=0.1),
                 Fault("flap-link", tail=link.tail, head=link.head, down_s=0.5, up_s=0.5),
                 Fault("kill-switch", switch=switch.name),
+                Fault("restart-agent", host=bed.topology.hosts[-1].name),
             ]
         )
         before, count = len(news.events("error")), count + 1
@@ -152,6 +160,8 @@ def soak(bed: api.Testbed, launch: api.Launch, for_s: float, news: News) -> str:
         time.sleep(random.uniform(1, 2))
         for event in news.events("error")[before:][:1]:
             click.echo(f"under {msgspec.json.encode(fault).decode()}: {event.detail}")
+    for event in sorted(news.events("held"), key=lambda event: event.rank):
+        click.echo(f"rank {event.rank}'s agent at {event.detail}")
     alarms = sum(not event.rank for event in news.events("error"))
     steps = news.events("steps")[-1].detail
     return f"{alarms} false alarms in {for_s:g} s, {count} faults and over {steps} steps"
