@@ -10,3 +10,21 @@ from timeweave.testbed import api
 def test_every_sum_is_in_rank_order_wherever_the_ranks_are(tmp_path):
     with api.up(star(3, 1, 1), tmp_path / "state", shaped=False, workers=1) as bed:
         run(bed, tmp_path, [sys.executable, HERE / "same_bits.py", *"30412"])
+
+
+# Its trial makes step 1 again in new processes, which must find the same order.
+JOB = """
+import torch, torch.distributed as dist
+from timeweave.client.torch.elastic import Job
+with Job() as job:
+    terms, total = torch.randn(4, 1 << 18, generator=torch.manual_seed(0)), torch.zeros(1 << 18)
+    for step in job.steps(3, replicated={"total": total}, trial_steps=[1]):
+        dist.all_reduce(own := terms[dist.get_rank()].clone())
+        assert own.equal((terms[0] + terms[1]) + (terms[2] + terms[3]))
+        total += own
+"""
+
+
+def test_a_job_adds_each_hosts_terms_first(tmp_path):
+    with api.up(star(2, 2), tmp_path / "state", shaped=False, workers=1) as bed:
+        run(bed, tmp_path, [sys.executable, "-c", JOB])
