@@ -1,0 +1,24 @@
+# Votes by several ways
+
+## The problem
+
+Once frames were sprayed, the data of a step with a cut trunk was whole at 1.2 to 2 times the bound, but its commit took 130 ms more. Where switches hash, a cut takes a share of all ways,
+so the spare is as likely to be dead as the first. A member then asked again by the same way, until the search for another began after 100 ms.
+
+## Options
+
+Times are from the last host's holding its result to the last return, in the simulated step in which a trunk is cut. Each is one seed, and a healthy commit takes 0.1 to 0.8 ms.
+
+| Change, each on top of the last | 24 hosts, steps of 3 ms | Three tiers, steps of 40 ms |
+|---|---|---|
+| None | 131 ms | not measured |
+| A host that has resent frames, or has lost a message, sends to the root by five ways for 2 s. The root then does the same to all, and gives orders beside the shortcut | 0.2 | 71 |
+| Orders ask every member for copies | not measured | 46 |
+| The root reminds even where witnesses could make up for a vote, and a member's first question goes by five ways | 0.1 | 4.4, and 2.9 with another seed |
+
+The last row's remainder is one reminder, which waits 2 ms and two round trips. A go-ahead can still need one: it took 2.8 ms in the step after the cut, and 15 ms with the other seed.
+
+- **Copies of the shortcut's own messages** were not built. Every host needs every witness's word, so with half of the ways between two racks dead, even three tries lose some. Their number also grows as the square of the hosts.
+- **Copies always** would cost every healthy step. Resends are common in busy steps, though, so such a group is wary most of the time.
+- **Over 64 hosts** the root could not read five copies of each vote. There only repeated messages go by several ways.
+- **A loop to avoid:** a wary vote makes the root ask for copies. If that made members' votes wary, it would never end. So the two are separate flags.
