@@ -27,7 +27,28 @@ Tables for new counts come from the same C function that Python calls. It has a 
 
 ## What each change gains
 
-FIGURES
+Four hosts shared four cores of a Xeon virtual machine whose other cores were overloaded, so the same code's times moved by a factor of two within an hour. Only figures from one run, in which the variants
+took turns, can be compared. These are all-to-alls of plain arrays at df5722c1, in microseconds: the median of 9 to 15 turns, and their range.
+
+| Size | No leases | Leases | Gloo |
+|---|---|---|---|
+| 4 KiB | 1,414 (1,178 to 2,683) | 597 (373 to 895) | 1,159 (896 to 1,931) |
+| 4 KiB, 3 ms apart | 2,596 (2,215 to 4,214) | 1,589 (1,340 to 1,768) | 1,754 (1,560 to 2,146) |
+| 256 KiB | 1,864 (1,677 to 2,003) | 970 (758 to 1,264) | 1,429 (1,088 to 1,685) |
+| 1 MiB | 2,818 (2,604 to 3,303) | 1,963 (1,594 to 2,660) | 1,981 (1,694 to 2,237) |
+| 4 MiB | 8,229 (7,630 to 8,695) | 7,336 (6,387 to 8,376) | 4,201 (3,711 to 4,581) |
+| 8 MiB | 12,153 (11,212 to 15,887) | 11,762 (10,138 to 12,257) | 7,091 (6,321 to 7,748) |
+
+The smaller changes were not timed in turn, so they are given as work saved:
+
+| Change | Saves |
+|---|---|
+| The C sleeps on the sockets for 30 ms after a step | A wake-up through Python for a call that comes after the spin. It was lost in the noise |
+| The rank spins in C, and notes its wait in a plain tuple | 2,261 bytecodes a call became 2,142 |
+| One rank's small counts are compiled directly | 4,233 became 3,161 |
+
+**The roofline.** The trial's 77 us is the kernel's: three TCP messages, four or five datagrams and four packets for each host, at 3 to 9 us each. With the rank's 43 us that is 120, or half of Gloo's 236 on that machine.
+So in a row the target of 0.5 is the roofline for a rank in Python, and three flights.
 
 ## Wrong guesses, and what went wrong
 
