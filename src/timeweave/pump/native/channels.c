@@ -331,9 +331,9 @@ static void call_out(Pump *pump, Channel *channel, double now_s) {
     if (!channel_owes(channel) && list_empty(&connection->sends) && list_empty(&connection->out)) return end_silence(pump, channel);
     if (now_s > channel->silent_s + STUCK_S) return connection_break(pump, connection, ETIMEDOUT);
     if (now_s > channel->silent_s + MASKED_S) channel->free_s = now_s + STUCK_S;
-    ways_scout(pump, channel, SILENT_SCOUTS);
+    ways_scout(pump, channel, (int)(pump->spray->wary_s && now_s < channel->silent_s + MASKED_S ? WARY_VOLLEY : SILENT_SCOUTS));
     double gap_s = fmin(SILENT_SHARE * (now_s - channel->silent_s), MOST_VOLLEY_GAP_S);
-    channel->volley_s = now_s + fmax(gap_s, delay_patience_s(pump->spray, channel, &pump->spray->prompt));
+    channel->volley_s = now_s + fmax(gap_s, delay_patience_s(pump->spray, channel, &pump->spray->prompt, 0));
     pump->spray->volley_s = fmin(pump->spray->volley_s, channel->volley_s);
 }
 

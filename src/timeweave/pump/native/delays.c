@@ -22,9 +22,11 @@ double delay_target_s(const Spray *spray, const Channel *channel, const Flow *fl
     return (flow->queue_s ? flow->queue_s : QUEUE_SHARE * FULL_QUEUE_BYTES / channel->bytes_per_s) + spray->noise_s;
 }
 
-double delay_patience_s(Spray *spray, Channel *channel, const Flow *flow) {
+double delay_patience_s(Spray *spray, Channel *channel, const Flow *flow, int bytes) {
     const Region *region = region_of(spray, channel);
     double target_s = delay_target_s(spray, channel, flow);
+    if (flow == &spray->prompt && bytes < CHEAP_BYTES)
+        target_s = fmin(target_s, spray->noise_s + spray->given.datagram_bytes / channel->bytes_per_s);
     double beyond_s = region->spread_s ? region->trip_s + PATIENCE * region->spread_s : 2 * target_s + 4 * spray->noise_s;
     return 2 * channel->latency_s + fmax(beyond_s, 0) + HEDGE * target_s;
 }

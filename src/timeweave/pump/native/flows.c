@@ -136,6 +136,14 @@ static double boldness(const Flow *flow) {
     return pow(within(needed_bytes / flow->window_bytes, LEAST_NEED, MOST_NEED), FAIRNESS);
 }
 
+/* The losses that have closed the windows were of dead ways, and no sign of queues. */
+void flows_reopen(Spray *spray) {
+    EACH(node, &spray->flows) {
+        Flow *flow = OWNER(node, Flow, node);
+        if (flow->run) flow->window_bytes = fmax(flow->window_bytes, LEAST_OPENING * flow->usual_bytes * flow->run->start.speed);
+    }
+}
+
 void flow_lost(Flow *flow, int bytes) {
     flow->window_bytes = fmax(flow->window_bytes - LOSS_CUT * sqrt(flow->slack) * bytes / boldness(flow), flow->least_bytes);
 }

@@ -47,6 +47,7 @@
 #define PATIENCE 1.8      /* mean deviations of a round trip, until a unit is overdue */
 #define STALE_TRIPS 2.0   /* with no receipt from a rack, after which scouts' round trips count */
 #define HEDGE 2.0         /* and targets */
+#define CHEAP_BYTES 2048.0 /* a brief step's unit that is shorter costs little to repeat, and waits for no target */
 #define BACK_OFF 1.5      /* times its channel's latest round trip, at the least, once it has been overdue twice */
 #define DEFERRAL 50.0     /* targets for which an overdue unit waits behind new ones: it may only be late */
 
@@ -69,6 +70,11 @@
 #define LOSS_QUEUES 3.0   /* targets of queue, for which a loss counts in its rack's mean */
 #define CLONING 0.3       /* the chance that a unit with no idle way copies a good one, and draws no new one */
 
+#define WARY_FROM 0.25     /* of its units overdue, from which a host sends payloads only by ways that have been answered */
+#define WARY_UNITS 16.0    /* in the running mean of that share */
+#define WARY_UNTIL 0.85    /* of its scouts answered, */
+#define WARY_SCOUTS 64.0   /* among so many */
+#define WARY_VOLLEY 16.0   /* scouts, so that one nearly always gets through a fabric that has lost half of its spines */
 #define SILENT_SCOUTS 4.0  /* in each volley at a host that answers nothing */
 #define SILENT_SHARE 0.25  /* of its silence, between volleys */
 #define MOST_VOLLEY_GAP_S 0.25
@@ -234,6 +240,8 @@ struct Spray {
     double noise_s, mean_noise_s;
     double bytes_per_s; /* of the latest sender's links: a relay knows no other rate */
     double wake_s, volley_s, sweep_s;
+    double overdue, wary_s; /* the share of its units that are; and since when it has been wary, or 0 */
+    int scouts, echoes;     /* lately, while it is */
     bool is_announced; /* in memory: an event has told of its bursts */
 };
 
@@ -293,6 +301,7 @@ void way_answered(Pump *pump, const Unit *unit, double queue_s, double trip_s);
 void way_lost(Pump *pump, const Unit *unit, double now_s);
 void way_arrived(Channel *channel, const uint8_t *back, const Label *label);
 void ways_look_ahead(Pump *pump, Channel *channel, const Flow *flow, double now_s);
+bool ways_are_in_doubt(const Spray *spray, Channel *channel);
 void ways_scout(Pump *pump, Channel *channel, int count);
 void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arrived_s);
 
@@ -306,7 +315,7 @@ typedef struct {
 
 Region *region_of(Spray *spray, Channel *channel);
 double delay_target_s(const Spray *spray, const Channel *channel, const Flow *flow);
-double delay_patience_s(Spray *spray, Channel *channel, const Flow *flow);
+double delay_patience_s(Spray *spray, Channel *channel, const Flow *flow, int bytes);
 Delay delay_measure(Spray *spray, Channel *channel, const Receipt *receipt, int bytes, double arrived_s);
 void delay_note_loss(Spray *spray, Channel *channel, const Flow *flow);
 void delay_note_noise(Spray *spray, double difference_s);
@@ -324,6 +333,7 @@ void flow_stir(Spray *spray, Flow *flow);
 bool flow_expects_more(const Flow *flow);
 void flow_admit(Pump *pump, Flow *flow);
 void flow_answered(Spray *spray, Flow *flow, const Channel *channel, int bytes, Delay delay);
+void flows_reopen(Spray *spray);
 void flow_lost(Flow *flow, int bytes); /* or negative, for bytes that were only late */
 void flows_hear(Spray *spray, const Head *head, double now_s);
 

@@ -79,6 +79,7 @@ static int most_pieces(const Spray *spray, const Message *message) {
 
 /* NULL if its channel is silent. A message's units are of about one size. */
 static Unit *cut_fresh(Pump *pump, Message *message) {
+    if (ways_are_in_doubt(pump->spray, message->channel)) channel_fall_silent(pump, message->channel, clock_s(pump));
     if (message->channel->silent_s) return message_queue(message, &message->channel->waiting), NULL;
     if (message_lies_in_rank(message) && !message_is_wanted(pump, message)) return message_end(pump, message), NULL;
     int left = message->piece_count - message->next, most = most_pieces(pump->spray, message);
@@ -96,6 +97,7 @@ static Unit *cut_late(Pump *pump, Unit *unit) {
     Message *message = unit->message;
     int end = unit->first + unit->count, count = 0, most = most_pieces(pump->spray, message);
     if (!message_is_wanted(pump, message)) return message_end(pump, message), NULL;
+    if (ways_are_in_doubt(pump->spray, message->channel)) channel_fall_silent(pump, message->channel, clock_s(pump));
     if (message->channel->silent_s) return list_put(&message->channel->parked, &unit->late), NULL;
     while (unit->first < end && has_bit(message->got, unit->first)) unit->first++;
     while (unit->first + count < end && count < most && !has_bit(message->got, unit->first + count)) count++;
@@ -127,7 +129,7 @@ static Unit *next_unit(Pump *pump, Flow *flow, double now_s) {
 
 static double patience_s(Spray *spray, const Unit *unit) {
     Channel *channel = unit->message->channel;
-    double first_s = delay_patience_s(spray, channel, unit->message->flow);
+    double first_s = delay_patience_s(spray, channel, unit->message->flow, unit->bytes);
     if (unit->tries < 2) return first_s;
     return fmax(first_s, BACK_OFF * channel->trip_s);
 }
@@ -223,7 +225,7 @@ static void overdue(Pump *pump, Unit *unit, double now_s) {
     Flow *flow = unit->message->flow;
     land(pump, unit);
     int bytes = unit->bytes * missing_of(unit) / unit->count;
-    flow_lost(flow, bytes);
+    if (unit->sent_s >= spray->wary_s) flow_lost(flow, bytes);
     way_lost(pump, unit, now_s);
     gauge_lost(pump, unit->message, unit->draw, bytes);
     if (unit->tries >= SILENT_TRIES && channel->heard_s < unit->sent_s) channel_fall_silent(pump, channel, now_s);

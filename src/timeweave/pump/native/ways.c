@@ -3,6 +3,10 @@
  * A way is used again once its unit is answered, so a slow way gets few units and a dead one none.
  * Scouts try new ways beside the units, so that no payload has to, and a way gives place to a scout's
  * that was quicker.
+ *
+ * A dead switch takes most ways with it, and each payload that tried one would hold the window for a
+ * timeout. So once many units are overdue the host is *wary*: scouts alone try ways, the old ones too,
+ * until nearly all scouts are answered again.
  */
 #include "spray.h"
 
@@ -36,9 +40,22 @@ static Draw allowed(const Spray *spray, const Channel *channel, Draw draw, doubl
     return now_s < channel->free_s ? draw : (Draw){draw.end, allowed_port(spray, channel->ends[draw.end].lane, draw.port)};
 }
 
+bool ways_are_in_doubt(const Spray *spray, Channel *channel) {
+    if (!spray->wary_s || is_accepted(channel)) return false;
+    if (channel->heard_s < spray->wary_s) channel->has_good = false, channel->idle_count = 0;
+    return !channel->has_good;
+}
+
+static void count_echo(Spray *spray) {
+    if (!spray->wary_s || ++spray->echoes < WARY_SCOUTS) return;
+    if (spray->echoes > WARY_UNTIL * spray->scouts) spray->wary_s = spray->overdue = 0;
+    spray->scouts = spray->echoes = 0;
+}
+
 static void scout(Pump *pump, const Channel *channel, Draw draw, bool is_ahead) {
     double now_s = clock_s(pump);
     draw = allowed(pump->spray, channel, draw, now_s);
+    pump->spray->scouts += pump->spray->wary_s > 0;
     Burst *burst = spray_reply(pump->spray);
     Label label = {.channel = channel->id, .message = is_ahead, .kind = SCOUT, .port = draw.port, .end = draw.end};
     if (burst) *burst = (Burst){.way = way_of(channel, draw), .count = 1, .datagram_bytes = sizeof(Head), .bytes = sizeof(Head),
@@ -112,7 +129,7 @@ void way_choose(Pump *pump, Unit *unit, double now_s) {
         unit->draw = idle.draw, unit->rested_s = fmin((ticks(now_s) - idle.used) * STAMP_S, flow->span_s);
         unit->last_queue_s = idle.queue_s;
     } else {
-        unit->draw = channel->has_good && spray_chance(spray) < CLONING ? channel->good : draw_new(spray, channel);
+        unit->draw = channel->has_good && (spray_chance(spray) < CLONING || spray->wary_s) ? channel->good : draw_new(spray, channel);
     }
     if (is_scouted) unit->draw = channel->ahead.best, unit->last_queue_s = NAN;
     unit->draw = allowed(spray, channel, unit->draw, now_s);
@@ -126,6 +143,7 @@ void way_choose(Pump *pump, Unit *unit, double now_s) {
 void way_answered(Pump *pump, const Unit *unit, double queue_s, double trip_s) {
     Spray *spray = pump->spray;
     Channel *channel = unit->message->channel;
+    spray->overdue -= spray->overdue / WARY_UNITS;
     double gain_s = channel->rival_s >= unit->sent_s - 2 * STAMP_S ? fmax(queue_s - channel->rival_queue_s - SURE_NOISES * spray->noise_s, 0) : 0;
     double share = gain_s / (fmax(queue_s, 0) + delay_target_s(spray, channel, unit->message->flow));
     double chance = MOVING * gain_s / (unit->rested_s + trip_s) + JUMPING * share * share * share * share;
@@ -137,7 +155,10 @@ void way_answered(Pump *pump, const Unit *unit, double queue_s, double trip_s) {
 
 void way_lost(Pump *pump, const Unit *unit, double now_s) {
     Channel *channel = unit->message->channel;
+    Spray *spray = pump->spray;
     uint32_t kept = 0;
+    if (unit->tries == 1) spray->overdue += (1 - spray->overdue) / WARY_UNITS;
+    if (spray->overdue > WARY_FROM && !spray->wary_s) spray->wary_s = now_s, flows_reopen(spray);
     way_report(pump, channel, unit->draw, unit->bytes, -1);
     delay_note_loss(pump->spray, channel, unit->message->flow);
     if (is_same(channel->ahead.best, unit->draw)) channel->ahead.bytes = 0;
@@ -154,6 +175,7 @@ void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arriv
     Spray *spray = pump->spray;
     Draw draw = {echo->label.end, echo->label.port};
     if (draw.end >= channel->end_count) return;
+    count_echo(spray);
     Delay delay = delay_measure(spray, channel, echo, 0, arrived_s);
     if (!echo->label.message || !is_same(draw, channel->ahead.usual)) gauge_arrived(pump, channel, &spray->prompt, draw, 0, delay);
     if (echo->label.message && delay.sent_s > channel->ahead.sent_s - 2 * STAMP_S) {
@@ -165,7 +187,7 @@ void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arriv
     if (!channel->has_good || is_stale) delay_learn(spray, channel, &spray->prompt, delay);
     if (!channel->has_good) {
         trust(channel, draw, delay.sent_s, NAN);
-    } else if (!echo->label.message && delay.sent_s > channel->rival_s && delay.trip_s < delay_patience_s(spray, channel, &spray->prompt)) {
+    } else if (!echo->label.message && delay.sent_s > channel->rival_s && delay.trip_s < delay_patience_s(spray, channel, &spray->prompt, CHEAP_BYTES)) {
         channel->rival = draw, channel->rival_s = delay.sent_s, channel->rival_queue_s = fmax(delay.queue_s, 0);
     }
 }
