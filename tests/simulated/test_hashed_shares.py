@@ -14,7 +14,7 @@ MIB = 1 << 20
 RACKS, EVEN = hashed(leaf_spine(4, 2, 2, ranks=1)), range(0, 8, 2)
 
 
-@pytest.mark.parametrize("weight", [1.0])
+@pytest.mark.parametrize("weight", [1.0, 3.0])
 def test_a_job_that_arrives_gets_its_weights_share(monkeypatch, weight):
     of = Steering.of
 
@@ -28,7 +28,7 @@ def test_a_job_that_arrives_gets_its_weights_share(monkeypatch, weight):
         _, alone_s = racks.alone_s(first, other)
         first.start()
         for time_s in racks.spaced_s(other, 2, 0.2):
-            assert time_s / alone_s == pytest.approx(1 + 1 / weight, rel=0.15)
+            assert alone_s / time_s == pytest.approx(weight / (1 + weight), abs=0.125)
 
 
 def test_tokens_pass_gradients():

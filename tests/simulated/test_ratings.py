@@ -49,3 +49,8 @@ def test_a_link_that_only_loses_packets_is_named_as_lossy(monkeypatch):
 def test_the_bursts_of_a_tree_get_no_link_rated_slow():
     steps = steps_of(collective="reduce-scatter", size=2 << 20, steps=12)
     assert not any(step.reported for step in steps)
+
+
+def test_links_that_are_faster_than_the_file_says_are_filled():
+    steps = steps_of(rate_factor=2.0, steps=14)
+    assert steps[0].ratio > 1.5 > steps[-1].ratio and not steps[-1].reported

@@ -142,10 +142,11 @@ class Ratings:
         return bool(is_whole and age_s > tuning.SAMPLE_S and each > tuning.ENOUGH_UNITS)
 
     def _judge_rates(self, seen: Reading, now: float) -> None:
-        has_queue = (seen.wait > tuning.LONG_WAIT) & (seen.units >= tuning.SURE_UNITS)
-        has_room = not has_queue.any() and seen.surely.max() > tuning.USUAL_USE * self.speedup
-        self.speedup *= tuning.SPEEDUP if has_room else 1 / tuning.SPEEDUP
-        self.speedup = min(max(self.speedup, 1.0), tuning.MOST_FACTOR)
+        wait, kept_up = seen.wait[seen.units >= tuning.SURE_UNITS], seen.surely.max() / self.speedup
+        if (wait > 1).any():
+            self.speedup = max(self.speedup / tuning.SPEEDUP, 1.0)
+        elif kept_up > tuning.USUAL_USE and (wait < 2 * tuning.LONG_WAIT).all():
+            self.speedup = min(self.speedup * tuning.SPEEDUP, tuning.MOST_FACTOR)
         self._is_measured |= seen.units >= tuning.SURE_UNITS
         overflows = (seen.lost_share > tuning.HEAVY_LOSS) & (seen.losses > tuning.SURE_UNITS)
         overflows &= ~self._has_slow_answers(seen)
