@@ -60,7 +60,6 @@ def test_no_modules_import_each_other_in_a_circle():
     for module, path in paths.items():
         names = (name if name in paths else name.rpartition(".")[0] for name in imported_by(path))
         imports[module] = {name for name in names if name in paths and name != module}
-    imports["timeweave.protocol.send.paths"] = set()  # its circle is being rewritten
     assert len(list(TopologicalSorter(imports).static_order())) == len(paths)
 
 

@@ -2,16 +2,12 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING
-
 from timeweave.protocol import tuning
-
-if TYPE_CHECKING:
-    from timeweave.protocol.send.paths import Paths
+from timeweave.protocol.send.interfaces import NumberedPaths
 
 
 class Bonds:
-    def __init__(self, paths: Paths) -> None:
+    def __init__(self, paths: NumberedPaths) -> None:
         self._paths, topology = paths, paths.fabric.topology
         self._stated = frozenset((topology.bond > 1).nonzero()[0].tolist())
         self._twinned: set[tuple[int, ...]] = set()

@@ -13,17 +13,14 @@ from functools import partial
 from itertools import takewhile
 from math import inf
 from random import Random
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
 from timeweave.protocol.fabric import penalty
+from timeweave.protocol.send.interfaces import Allowed, NumberedPaths
 from timeweave.protocol.slices import Path
-
-if TYPE_CHECKING:
-    from timeweave.protocol.send.choices import Choices
-    from timeweave.protocol.send.paths import Paths
-    from timeweave.protocol.world import World
+from timeweave.protocol.world import World
 
 SILENCE_S = 2.5  # of a peer, by when other ports have had their tries
 LEAST_DRAWS, DRAWS = 4, 32  # of detours, for one try
@@ -45,14 +42,14 @@ class Bypass(NamedTuple):
 class Bypasses:
     """Paths are named by their numbers."""
 
-    def __init__(self, paths: Paths) -> None:
+    def __init__(self, paths: NumberedPaths) -> None:
         self._paths, self._random = paths, Random(paths.me)
         self.changes = 0
         self._blame: dict[Ends, float] = {}  # of legs
         self._of_host: dict[int, Bypass] = {}
         self._tested_s = -inf
 
-    def give_up(self, number: int, choices: Choices, now: float) -> None:
+    def give_up(self, number: int, choices: Allowed, now: float) -> None:
         """A silent peer's frames were lost on this path."""
         paths, path = self._paths, self._paths.paths[number]
         host = paths.fabric.table.head[path[-1]]

@@ -8,22 +8,19 @@ from __future__ import annotations
 
 from collections import Counter
 from collections.abc import Set
-from typing import TYPE_CHECKING
 
 from timeweave.protocol import tuning
 from timeweave.protocol.send import wide
+from timeweave.protocol.send.interfaces import NumberedPaths
 from timeweave.protocol.slices import Path
 from timeweave.pump.pump import Lane
-
-if TYPE_CHECKING:
-    from timeweave.protocol.send.paths import Paths
 
 MOST_ENDS = 16  # as in the pump
 ENTRIES_A_PORT = 2  # so that a slow port at either host leaves the other's all in use
 
 
 class Ends:
-    def __init__(self, paths: Paths) -> None:
+    def __init__(self, paths: NumberedPaths) -> None:
         self._paths, self._table = paths, paths.fabric.table
         self._first: dict[int, Path] = {}  # by host: the path that made it known
         self._chosen: dict[int, list[Path]] = {}

@@ -8,16 +8,11 @@ So a path's frames are shared among a few of those addresses, by weights that fo
 from __future__ import annotations
 
 from collections.abc import Mapping
-from typing import TYPE_CHECKING
 
 import numpy as np
 
 from timeweave.protocol import tuning
-
-if TYPE_CHECKING:
-    from timeweave.protocol.send.choices import Choices
-    from timeweave.protocol.send.paths import Paths
-
+from timeweave.protocol.send.interfaces import Allowed, NumberedPaths
 
 WAYS = 4  # of a path: its own, and by neighbours
 GAIN = 1.5  # of weight in a step, for frames that are later by a whole step
@@ -28,7 +23,7 @@ MEMORY_STEPS = 3  # after which a late address that has had no frames is tried a
 class Neighbours:
     """Paths are named by their numbers, and addresses by the links that lead to them."""
 
-    def __init__(self, paths: Paths) -> None:
+    def __init__(self, paths: NumberedPaths) -> None:
         self._paths = paths
         self.changes = 0
         self._addresses: dict[tuple[int, int], int] = {}  # places, by port and address
@@ -45,7 +40,7 @@ class Neighbours:
         overdue_s: Mapping[int, float],
         steps: float,
         span_s: float,
-        choices: Choices,
+        choices: Allowed,
         slow: Mapping[int, float],
     ) -> None:
         """Take the delays on these paths' first legs, over so many steps of this length."""
@@ -84,7 +79,7 @@ class Neighbours:
         self.changes += bool(self._weights[:, 1:].any())
         self._weights[:] = np.arange(WAYS) == 0
 
-    def apply(self, numbers: np.ndarray, choices: Choices, slow: Mapping[int, float]) -> np.ndarray:
+    def apply(self, numbers: np.ndarray, choices: Allowed, slow: Mapping[int, float]) -> np.ndarray:
         """Each frame's path, by the detours that this group may take."""
         row_of = np.full(len(self._paths.paths), -1)
         row_of[self._ways[:, 0]] = np.arange(len(self._ways))
@@ -98,7 +93,7 @@ class Neighbours:
         taken[frames] = self._ways[rows, ways * allowed[self._via[rows, ways]]]
         return taken
 
-    def _add(self, number: int, choices: Choices, slow: Mapping[int, float]) -> None:
+    def _add(self, number: int, choices: Allowed, slow: Mapping[int, float]) -> None:
         paths, table = self._paths, self._paths.fabric.table
         path = paths.paths[number]
         if len(path) <= 2 or paths.fabric.describe(path).relays:
@@ -120,7 +115,7 @@ class Neighbours:
         return self._addresses.setdefault((leg[0], leg[-1]), len(self._addresses))
 
 
-def _may_relay(entry: int, choices: Choices, slow: Mapping[int, float]) -> bool:
+def _may_relay(entry: int, choices: Allowed, slow: Mapping[int, float]) -> bool:
     """Whether a link leads to a host of the group whose port has room for others' frames."""
     host, links = choices.fabric.table.head[entry], (entry, entry ^ 1)
     return (
