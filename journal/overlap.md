@@ -91,3 +91,11 @@ took about 7 s on Timeweave, in a run that shared the cores with tests.
 
 torchtitan 0.4 and 0.5 import a function of pipelines that PyTorch 2.13 and 2.14.1 lack, so 0.3 is the newest that trains. The subclass of
 `TokenDispatcher` for 0.5 could never run in its trainer, and is deleted.
+
+## What is left at 128 tokens
+
+On four cores of a busy machine, the shares were 90% for `group.start`, 86% deferred, 78% for PyTorch, and 66% with the counts first. The last two still miss.
+
+- **Counts first.** The caller blocks for 11 ms, and a barrier takes 8 on these links. Eight barriers and the last combine leave at most 78%, so no step that commits can reach the target.
+  Reading the counts before their commit would block for one flight, but the rows would still queue behind that commit. The counts would have to travel with the routing as well.
+- **PyTorch.** Each start costs the caller 1 to 2 ms. Handing the start to the backend's thread made all three interfaces worse, at 75, 61 and 81%: starting that thread blocks the caller too.

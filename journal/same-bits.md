@@ -46,3 +46,23 @@ calls in milliseconds, made in turn without the fixed order and with it. Tokens 
 Short calls are bound by latency, and cost next to nothing more. For large ones the limit is the bytes on a rack's uplinks. An ordered
 reduce-scatter sends one term for each of the rack's ranks, where the usual one sends one sum, so the cost grows with the rack.
 16-bit floats pay half as much, since their sums travel in 32 bits and their terms in 16. An ordered reduction also takes scratch memory as large as its input.
+
+## A Job's sums
+
+A `Job` turns the setting on only to compare two tries of a step, so it needs a fixed order but no particular one. It paid the whole cost above.
+
+| Option | Verdict |
+|---|---|
+| Each host sums its present ranks | No. A spare may be placed differently, and would change the bits |
+| A tree of pairs by rank, whose aligned blocks a host sums | Not built. Every path that sums would need the tree, and hosts of six ranks would send two terms |
+| **The ranks that shared a host when the launch began sum first, wherever they are now** | Chosen. The `Job` saves that list with its state. With one rank a host, or one host, it is rank order |
+
+It takes two all-to-alls in place of one, so reductions under 512 KiB keep rank order. `reproducible_sums --job --ranks 4 1MiB`, in one run each:
+
+| Call | In rank order, over the usual sum | By hosts |
+|---|---|---|
+| Reduce-scatter | 4.2 (324 ms) | 1.7 (130 ms) |
+| All-reduce | 2.6 (381 ms) | 1.4 (193 ms) |
+| `combine` | 3.1 | 3.2, as it is unchanged |
+
+What remains is that a rack sends a term for each host, where the usual sum sends one. A further level of teams would cut that, for a further step. A `combine` could sum by teams too.
