@@ -62,6 +62,7 @@ The leader's loop spent 8.3 ms on each scripted agent, of which 53% was one hand
 | The cluster and the registration travel on the line, so five HTTP requests are one | 2.1 ms |
 
 Each is one run, and includes the heartbeats meanwhile. The event loop's own TLS cannot take a handshake that was made elsewhere, so the controller has a small transport of its own.
+On 32 cores, `python -m benchmarks.crowd` then registered 4,096 agents in **11.5 s**, in one run at 6b20df17, where [earlier runs](joins.md) took 22 to 23. The aim was a few seconds. Its reform took 8.6 s, against their 3.2, and why is not known.
 The test machine's OpenSSL prefers P-384, which is most of a handshake's 4 ms. That is its operator's policy, and is left alone.
 
 ## On one machine
@@ -76,7 +77,7 @@ The test machine's OpenSSL prefers P-384, which is most of a handshake's 4 ms. T
 Other tenants took much of the machine in the first run of each. The new benchmark makes five more steps before its kill, and the old one's survivors had no all-to-all yet to go on with.
 In the last two runs the leader used 4.2 to 4.7 s of processor time and 178 MiB, the root 1.5 to 1.7 s and 53 MiB, another agent 0.2 s and 45 MiB, and a rank 0.03 s and 9 MiB of its own.
 
-768 hosts of 4 ranks ran once, at 6b20df17. Their first step came after 5.2 s, and good steps came 5.9 and 5.4 s after two kills, and 6.3 s after the loss of a rack.
+256 hosts ran once, at 6b20df17. Good steps came **3.5 and 2.6 s** after two kills, where the aim is 2, and 3.5 s after the loss of a rack. 768 hosts of 4 ranks also ran once there. Their first step came after 5.2 s, and good steps came 5.9 and 5.4 s after two kills, and 6.3 s after the loss of a rack.
 
 These runs are bound by processor time: 4,608 processes share 24 cores. A small all-reduce added its rows one by one in Python, and each of a host's ranks had its agent check the same members again. Both were cut before the table's runs, and not timed alone.
 
