@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from functools import partial
+
 import msgspec
 import pytest
 
@@ -11,6 +13,7 @@ from tests.simulation.history import (
     OUTLASTED,
     SEEDS_A_WORKLOAD,
     run_history,
+    run_seeds,
     run_workload,
     versions,
 )
@@ -45,6 +48,17 @@ def test_a_history_that_once_broke_a_promise(seed):
 @pytest.mark.parametrize("seed", [2007, 2041])
 def test_a_history_with_gateways_that_once_broke_a_promise(seed):
     assert run_history(seed, gateways=True) != OUTLASTED
+
+
+def test_no_history_with_datagrams_breaks_a_promise():
+    tally = run_seeds(range(100, 140), partial(run_history, hashed=True))
+    assert tally["violations"] == tally[OUTLASTED] == 0
+    assert tally["completed"] > 10 and tally["failed in time"] > 10
+
+
+@pytest.mark.parametrize("seed", [20254, 20306])
+def test_very_slow_links_that_lose_a_fifth_of_all_datagrams_fail_no_step(seed):
+    assert run_history(seed, gateways=True, hashed=True) == "completed"
 
 
 @pytest.mark.parametrize(("seed", "gateways", "timeout_s"), [(99625, False, 60), (2078, True, 84)])

@@ -19,7 +19,12 @@ Region *region_of(Spray *spray, Channel *channel) {
 }
 
 double delay_target_s(const Spray *spray, const Channel *channel, const Flow *flow) {
-    return (flow->queue_s ? flow->queue_s : QUEUE_SHARE * FULL_QUEUE_BYTES / channel->bytes_per_s) + spray->noise_s;
+    return (flow->queue_s ? flow->queue_s : fmin(QUEUE_SHARE * FULL_QUEUE_BYTES / channel->bytes_per_s, STEPLESS_QUEUE_S)) + spray->noise_s;
+}
+
+/* Each link after the first stores and forwards one datagram. */
+static double own_time_s(const Spray *spray, const Channel *channel, int bytes) {
+    return (bytes + (channel->link_count - 1) * LESSER(bytes, spray->given.datagram_bytes)) / channel->bytes_per_s;
 }
 
 double delay_patience_s(Spray *spray, Channel *channel, const Flow *flow, int bytes) {
@@ -28,7 +33,7 @@ double delay_patience_s(Spray *spray, Channel *channel, const Flow *flow, int by
     if (flow == &spray->prompt && bytes < CHEAP_BYTES)
         target_s = fmin(target_s, spray->noise_s + spray->given.datagram_bytes / channel->bytes_per_s);
     double beyond_s = region->spread_s ? region->trip_s + PATIENCE * region->spread_s : 2 * target_s + 4 * spray->noise_s;
-    return 2 * channel->latency_s + fmax(beyond_s, 0) + HEDGE * target_s;
+    return 2 * channel->latency_s + own_time_s(spray, channel, bytes) + fmax(beyond_s, 0) + HEDGE * target_s;
 }
 
 /* Two units that took one way, one after the other, met much the same queues. They differ by how late the hosts were. */
@@ -42,8 +47,7 @@ Delay delay_measure(Spray *spray, Channel *channel, const Receipt *receipt, int 
     Region *region = region_of(spray, channel);
     Floor *floor = &channel->floor;
     double trip_s = fmax((int32_t)(ticks(arrived_s) - receipt->label.stamp) * STAMP_S, 0), sent_s = arrived_s - trip_s;
-    /* Each link after the first stores and forwards one datagram. */
-    double own_s = (bytes + (channel->link_count - 1) * LESSER(bytes, spray->given.datagram_bytes)) / channel->bytes_per_s;
+    double own_s = own_time_s(spray, channel, bytes);
     double there_s = receipt->arrived_s - sent_s - own_s, back_s = arrived_s - receipt->arrived_s - receipt->held_s;
     if (fmax(there_s - floor->there_s, back_s - floor->back_s) > trip_s + JUMP_S) floor->there_s = floor->back_s = INFINITY;
     double drift_s = DRIFT * fmax(arrived_s - floor->heard_s, 0), beyond_s = there_s + back_s - 2 * channel->latency_s;
@@ -52,7 +56,7 @@ Delay delay_measure(Spray *spray, Channel *channel, const Receipt *receipt, int 
     region->heard_s = arrived_s;
     double hidden_s = fmax((floor->there_s + floor->back_s - region->least_s) / 2 - channel->latency_s, 0);
     double queue_s = there_s - floor->there_s + hidden_s + STAMP_S;
-    return (Delay){sent_s, trip_s, queue_s - spray->noise_s};
+    return (Delay){sent_s, trip_s, queue_s - spray->noise_s, own_s};
 }
 
 void delay_note_loss(Spray *spray, Channel *channel, const Flow *flow) {
@@ -63,7 +67,7 @@ void delay_note_loss(Spray *spray, Channel *channel, const Flow *flow) {
 /* A few units behind a slow link must not make the host patient with all the rest. */
 void delay_learn(Spray *spray, Channel *channel, const Flow *flow, Delay delay) {
     Region *region = region_of(spray, channel);
-    double target_s = delay_target_s(spray, channel, flow), beyond_s = delay.trip_s - 2 * channel->latency_s;
+    double target_s = delay_target_s(spray, channel, flow), beyond_s = delay.trip_s - 2 * channel->latency_s - delay.own_s;
     if (!region->spread_s) region->trip_s = beyond_s, region->spread_s = fmax(target_s, beyond_s) / 2;
     beyond_s = fmin(beyond_s, 2 * fmax(region->trip_s, 0) + PATIENCE * region->spread_s + 2 * target_s);
     region->spread_s += (fabs(beyond_s - region->trip_s) - region->spread_s) / MEAN_OF;

@@ -49,7 +49,7 @@ static void begin(Pump *pump, Run *run) {
     flow->users++, flow->run = run;
     flow->step = (uint16_t)((run->start.group + run->start.step * 0x9E3779B9u + run->start.tag) % UINT16_MAX + 1);
     flow->span_s = 1 / run->start.speed, flow->progress = flow->lag = flow->lag_s = 0;
-    flow->queue_s = fmin(QUEUE_SHARE * FULL_QUEUE_BYTES * busy_s / bytes, STEP_SHARE * flow->span_s);
+    flow->queue_s = fmin(fmin(QUEUE_SHARE * FULL_QUEUE_BYTES * busy_s / bytes, STEP_SHARE * flow->span_s), MOST_QUEUE_S);
     flow->trip_s = 2 * latencies / bytes + 3 * spray->noise_s + flow->queue_s + 4 * spray->given.datagram_bytes * busy_s / bytes;
     flow->usual_trip_s = flow->trip_s;
     flow->slack = within(SLACK_TARGETS * (flow->queue_s + spray->noise_s) / flow->trip_s, LEAST_SLACK, 1);

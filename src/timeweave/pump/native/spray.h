@@ -17,6 +17,8 @@
 /* A flow aims at a queue, its *target*: the lesser of these shares, and the hosts' noise. */
 #define QUEUE_SHARE 0.25 /* of a full queue: links stay busy, and bursts still fit */
 #define STEP_SHARE 0.04  /* of the step, which ends about so much late */
+#define MOST_QUEUE_S 0.2 /* on a very slow link, whose heartbeats wait in that queue too */
+#define STEPLESS_QUEUE_S 0.03 /* where no step is known, as for a brief one, an answer or a relay */
 #define FULL_QUEUE_BYTES 1048576.0 /* a usual switch's */
 #define LEAST_NOISE_S 50e-6        /* by which interrupts are put off, even on an idle host */
 #define MOST_NOISE_S 0.003         /* longer delays are queues */
@@ -311,6 +313,7 @@ uint8_t allowed_port(const Spray *spray, const uint8_t *lane, uint8_t port);
 /* delays.c */
 typedef struct {
     double sent_s, trip_s, queue_s;
+    double own_s; /* that its bytes took on their links */
 } Delay;
 
 Region *region_of(Spray *spray, Channel *channel);
