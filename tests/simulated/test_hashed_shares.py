@@ -3,14 +3,16 @@
 from dataclasses import replace
 
 import msgspec
+import numpy as np
 import pytest
 
 from benchmarks.clusters import hashed, leaf_spine, whole_cluster
+from benchmarks.simulated import Scene, simulate
 from tests.simulated.contest import contest
 from tests.simulated.test_ceilings import STAR, share_of_ceiling
 from timeweave.protocol.advice import Steering
 
-MIB = 1 << 20
+MIB, CAPPED = 1 << 20, ("leaf3a", "spine1")
 RACKS, EVEN = hashed(leaf_spine(4, 2, 2, ranks=1)), range(0, 8, 2)
 
 
@@ -45,3 +47,19 @@ def test_tokens_pass_gradients():
 def test_steps_keep_to_a_ceiling(collective):
     calls = whole_cluster(replace(STAR, routing="ecmp"), collective, MIB)
     assert 0.8 < share_of_ceiling(calls) < 1.03
+
+
+def test_a_ceiling_on_one_uplink_does_not_hold_back_its_bundle():
+    links = tuple(
+        msgspec.structs.replace(it, max_gbps=it.gbps / 10 if (it.tail, it.head) == CAPPED else None)
+        for it in RACKS.links
+    )
+    topology, carried = replace(RACKS, links=links), []
+    (capped,) = np.flatnonzero(topology.ceiling < np.inf)[:1]
+    scene = Scene(
+        whole_cluster(topology, "all-to-all", 8 * MIB), 3, slowdown=200, known_routes=True
+    )
+    result = simulate(scene, lambda _, it: carried.append(it.network.wires["bytes"][capped]))
+    last = result.steps[-1]
+    assert last.ratio < 1.3 and not last.reported
+    assert carried[-1] / last.time_s < topology.ceiling[capped] / 200

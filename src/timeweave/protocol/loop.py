@@ -183,5 +183,6 @@ class Loop:
         if known is None or known.fabric is not fabric:
             me = topology.index[self._host]
             fresh = Coordinator(self._world, fabric, me, self._post, self._meter)
+            fresh.spared = lambda: self.sender(topology.wiring).spared
             known = self._coordinators[topology.wiring] = fresh
         return known

@@ -135,6 +135,7 @@ SURE, MOST_BLAME = 6, 12  # in late frames; the second is how many prompt ones c
 WINDOW_ROUNDS = 48  # enough frames to tell 5% on the slowest fabrics
 BLUR_FRAMES = 7  # twice the error that queues further on put in one frame's time
 BLUR_ROUNDS = 0.2  # and the same for not knowing when within a round its bytes left
+MANY_PORTS, PAUSE_S = 256, 0.5  # among so many links to hosts, some host is often paused so long
 BUSY_ROUNDS = 3  # in a row, before an estimate may fall
 SLUMP_LINKS, SLUMP_FALL, SLUMP_WINDOW_ROUNDS = 20, 0.6, 4  # so many, to below that, so quickly
 SLUMP_ROUNDS, SLUMP_S = 25, 4.0  # for the shorter of which nothing is then learned

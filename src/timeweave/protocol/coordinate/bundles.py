@@ -109,6 +109,14 @@ class Bundles:
         parallels = Parallels(topology, self.first, is_hashed | self.is_left_out)
         switches = Switches(topology, self.place)
         self.links = Links(nominal, ceiling, slack[self.first], switches, parallels)
+        is_open = np.isinf(topology.ceiling)
+        open_rate = (np.bincount(leader, self._rate * is_open, count) * usable)[self.first]
+        self._ceiling = self.links.ceiling
+        self._open_ceiling = np.maximum(open_rate, self._ceiling)
+
+    def ceilings(self, kept_off: np.ndarray) -> np.ndarray:
+        """Its other links limit a bundle, while datagrams keep off those with a ceiling."""
+        return np.where(kept_off[self.first], self._open_ceiling, self._ceiling)
 
     def factors(self, by_link: np.ndarray) -> np.ndarray:
         """The share left of each bundle, from that of each link."""

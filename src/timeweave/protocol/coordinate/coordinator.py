@@ -81,6 +81,7 @@ class Coordinator:
         self.round_s, self._turned_s, self._due_s = tuning.MIN_ROUND_S, -inf, inf
         self._ratings = None if fabric.knows_routes else Ratings(fabric)  # of datagrams' links
         self._is_contested = False
+        self.spared: Callable[[], frozenset[int]] = frozenset  # by its own host's datagrams
         self._quiet, self._hurry = Quiet(), _nothing
         self._queue_s = 0.0  # in which a report may wait
         self._busy_s = deque([0.0] * 3, 3)  # its own time in this round, and in the last two
@@ -368,6 +369,7 @@ class Coordinator:
         """Windows keep datagrams within the links' rates, so a pace must only divide those."""
         links, bundles = self.links, self._bundles
         links.rest()
+        ratings.spare(self.spared())
         died = ratings.note(*news.units(), links.dead[bundles.place], now)
         links.dead[bundles.place[died]] = True
         self._echoes.send(set(news.hosts.tolist()), links.aside)
@@ -375,6 +377,8 @@ class Coordinator:
         self._beliefs.told = factors = bundles.factors(ratings.told)
         links.dead[:], links.switches.lost[:] = factors == 0, ratings.outages.lost
         links.measured |= links.dead
+        if self.fabric.capped:
+            links.ceiling = bundles.ceilings(ratings.kept_off)
         self._is_contested = self._traffic.is_contested(now - tuning.SILENT_S, "job", "priority")
         if self._is_contested:
             factors = np.minimum(factors * tuning.HASTE, ratings.speedup * tuning.DIVIDED)

@@ -38,7 +38,7 @@ class Links:
     ) -> None:
         """`slack` is how many times the usual queue keeps each one busy."""
         count, self._slack, self.switches = len(nominal), slack, switches
-        self.nominal, self._ceiling = nominal, np.minimum(ceiling, nominal * tuning.MOST_FACTOR)
+        self.nominal, self.ceiling = nominal, np.minimum(ceiling, nominal * tuning.MOST_FACTOR)
         self.rate = nominal.copy()  # of a dead link, what it will have if it comes back
         self._floors, self.slump = Floors(count), Slump(nominal)
         self.dead = np.zeros(count, bool)
@@ -90,16 +90,14 @@ class Links:
     @property
     def _target(self) -> np.ndarray:
         """The bytes a second that steps may send into each link."""
-        most = np.where(self.rate < self.nominal, self.nominal, self._ceiling)
+        most = np.where(self.rate < self.nominal, self.nominal, self.ceiling)
         rate = self.rate * (1 + tuning.DEEP_EXCESS * self._deep)
-        return np.maximum(np.minimum(self.probes.offers, most), np.minimum(rate, self._ceiling))
+        return np.maximum(np.minimum(self.probes.offers, most), np.minimum(rate, self.ceiling))
 
     @property
     def allowance(self) -> np.ndarray:
         """The same for paces. A minor link sets none while deals may yet relieve it."""
-        return np.minimum(
-            self._target * np.where(self.minor, tuning.MINOR_EXCESS, 1), self._ceiling
-        )
+        return np.minimum(self._target * np.where(self.minor, tuning.MINOR_EXCESS, 1), self.ceiling)
 
     def use(self, offered: np.ndarray) -> np.ndarray:
         """How full deals should take each link to be."""
@@ -429,7 +427,7 @@ class Links:
         # Without a pace, a link may only be passing on what queues before it let through.
         is_paced = (seen.offered > 0) & ~seen.vacated
         asked = np.where((self._deep & self.overrated & is_paced)[links], rate, asked)
-        busy &= blame.busy[links] & (took_s > tuning.STALL_S)
+        busy &= blame.busy[links] & (took_s > self._stall_s[links])
         busy[: tuning.BUSY_ROUNDS - 1] = False
         delivered = np.where(busy, np.maximum(most, by_queue) / asked, np.inf)
         worst = delivered.argmin(axis=0), np.arange(len(links))
@@ -465,6 +463,15 @@ class Links:
         self.dead[links[(falls | ~blame.busy[links]) & ~self.aside[links]]] = False
         return self.probes.judge(links, offered, 1 / sent_s, most)
 
+    @property
+    def _stall_s(self) -> np.ndarray:
+        """For so long a queue may be a host's pause, which holds up all of its ports."""
+        is_port = ~self.switches.is_trunk
+        if np.count_nonzero(is_port) < tuning.MANY_PORTS:
+            return np.full(len(is_port), tuning.STALL_S)
+        is_alone = self._parallels.others(1.0 * (self.blame.level == 0)) == 0
+        return np.where(is_port & is_alone, tuning.PAUSE_S, tuning.STALL_S)
+
     def _has_stragglers(self, seen: Evidence) -> np.ndarray:
         """All but a few frames have left it, and those are late because TCP had to repeat them."""
         return self.minor & (seen.offered < tuning.UNPACED * self.rate)
@@ -475,7 +482,7 @@ class Links:
         changed = links[abs(rate / self.rate[links] - 1) > tuning.LASTING_CHANGE]
         self.measured[changed] = True
         self.probes.hasten(changed)
-        self.rate[links] = np.clip(rate, nominal * tuning.LEAST_FACTOR, self._ceiling[links])
+        self.rate[links] = np.clip(rate, nominal * tuning.LEAST_FACTOR, self.ceiling[links])
 
     def _learn_deaths(self, frames: np.ndarray, patience_s: np.ndarray, seen: Evidence) -> None:
         blame = self.blame

@@ -15,11 +15,16 @@ from timeweave.protocol.coordinate.units import Units
 class Members:
     def __init__(self, leader: np.ndarray, rate: np.ndarray) -> None:
         self._leader, self._back = leader, np.arange(len(leader)) ^ 1
-        self._count = self.summed(rate > 0)
-        self.has_others, self.part = self._count > 1, rate / self.summed(rate).clip(1e-30)
+        self.has_others = self.summed(rate > 0) > 1
+        self.set_rates(rate)
         self._seen = np.zeros((5, len(rate)))  # units, losses, scouts, their waits, and the squares
         self.missed = np.zeros(len(rate))  # scouts that should have crossed since anything did
         self.factor, self.is_losing = np.ones(len(rate)), np.zeros(len(rate), bool)
+
+    def set_rates(self, rate: np.ndarray) -> None:
+        """0 for a link that is spared."""
+        self._count, self.part = self.summed(rate > 0), rate / self.summed(rate).clip(1e-30)
+        self.kept_off = np.zeros(len(rate))  # its bundle's units since one crossed such a link
 
     def summed(self, by_link: np.ndarray) -> np.ndarray:
         """For each link, the sum over its bundle."""
@@ -32,6 +37,8 @@ class Members:
         columns = traced.is_data, lost, traced.is_scout, wait * traced.is_scout
         new = np.array([traced.total(it) for it in (*columns, wait**2 * traced.is_scout)])
         new *= np.bincount(doubted, minlength=len(self.part))
+        strays = self.summed(new[0] * (self.part == 0))
+        self.kept_off = (self.kept_off + self.summed(new[0])) * (strays == 0)
         is_silent = (new[0] + new[2] == 0) & (self.part > 0)
         self.missed = (self.missed + self.summed(new[2]) / self._count.clip(1)) * is_silent
         self.factor[(self.factor == 0) & ~is_silent] = 1
@@ -51,6 +58,7 @@ class Members:
         variance -= ((waits + their_waits) / (scouts + their_scouts).clip(1e-9)) ** 2
         error = np.sqrt(variance.clip(0) * (1 / scouts.clip(1e-9) + 1 / their_scouts.clip(1e-9)))
         is_ripe = (units + their_units > tuning.TRACED_EACH * self._count / 2) & (self.factor > 0)
+        is_ripe &= (self.part > 0) & (self._count > 1)
         is_losing = (losses > tuning.SURE_UNITS / 2) & (
             losses * (1 - self.part) > tuning.ODD_LOSSES * their_losses.clip(1) * self.part
         )

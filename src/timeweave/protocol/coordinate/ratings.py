@@ -30,6 +30,7 @@ class Ratings:
     def __init__(self, fabric: Fabric) -> None:
         topology, count = fabric.topology, len(fabric.rate)
         self._tail, self._leader = topology.tail, leaders_of(fabric)
+        self._fabric, self._spared = fabric, frozenset[int]()
         self._rate = bundle_rates(fabric) * fabric.efficiency
         self._members = Members(self._leader, topology.rate)
         self.outages = Outages(topology)
@@ -56,10 +57,24 @@ class Ratings:
         """Whether a link waits for a further sample."""
         return bool(self._against.any())
 
+    @property
+    def kept_off(self) -> np.ndarray:
+        """For each link, whether traced units show that its bundle's spared links get none."""
+        return self._members.kept_off > tuning.TRACED_EACH
+
+    def spare(self, links: frozenset[int]) -> None:
+        """These links of bundles are drained or have ceilings, so they are not missed."""
+        if links != self._spared:
+            self._spared, rate = links, self._fabric.topology.rate.copy()
+            rate[list(links)] = 0
+            self._rate = np.bincount(self._leader, rate, len(rate)) * self._fabric.efficiency
+            self._members.set_rates(rate)
+
     def doubted(self, now: float) -> np.ndarray:
         """The links across which hosts should trace their units. Switches answer few probes."""
         lately = (self._doubted_s > now - tuning.DOUBT_S) & self._members.has_others
         wanted = lately if lately.any() else self._is_full & self._members.has_others
+        wanted[self._leader[list(self._spared & self._fabric.capped)]] = True
         return np.flatnonzero(wanted[self._leader])
 
     def adopt(self, told: np.ndarray) -> None:
@@ -196,7 +211,7 @@ class Ratings:
         self._missed = (self._missed + theirs) * (answers == 0) * ~self._was_dead
         is_dead = (self._answered_s < now - tuning.SILENT_S) & (self._owed > tuning.SURE_UNITS)
         is_dead |= (self._missed > tuning.SURE_UNITS) & (self._owed > 1)
-        is_dead &= ~self._has_slow_answers(seen)
+        is_dead &= ~self._has_slow_answers(seen) & (self._is_port | (opposite(answers) == 0))
         self._factor[is_dead] = self._is_port[is_dead]
         self._lost[:, is_dead] = self._loss[is_dead] = self._against[is_dead] = 0
         return np.flatnonzero(is_dead & self._is_port)

@@ -77,6 +77,7 @@ class Reading(NamedTuple):
         is_full = use > np.where(is_steady, tuning.SLOW_USE, tuning.SLOW_BURSTS)
         beyond = (units.wait - units.most(wait.clip(0) * is_full)) * is_data
         is_held_up = units.total(beyond) > tuning.LONG_WAIT * count
+        is_held_up &= 2 * units.total(beyond > tuning.LONG_WAIT / 2) > count  # and not by a few
         is_held_up &= units.explained_by(beyond, is_data) > 1 / 2
         lost = np.sign(size) * units.is_lost
         is_own = units.explained_by(lost, abs(size)) > 1 / 2

@@ -45,19 +45,19 @@ class Rehash:
         self._world, self._paths, self._avoided = world, paths, avoided
         self._steered_s = self._looked_s = -inf
         self._basis: object = None
-        self._lane_count, self._ignores_ports, self._spared = 0, False, frozenset[int]()
+        self._lane_count, self._ignores_ports, self.spared = 0, False, frozenset[int]()
 
     def steer(self, shunned: Mapping[int, float]) -> None:
         """Call this whenever a step begins, or links or lanes may have changed."""
         paths, avoided, now = self._paths, self._avoided(), self._world.now()
         if (avoided, shunned) != self._basis:
             self._basis, self._steered_s = (avoided, shunned), -inf
-            self._spared = needs_routes(paths.fabric, avoided)
+            self.spared = needs_routes(paths.fabric, avoided)
             paths.ends.avoid(avoided.union(link for link, left in shunned.items() if not left))
-        has_grown = len(paths.lanes) > self._lane_count * (1 if self._spared else 2)
+        has_grown = len(paths.lanes) > self._lane_count * (1 if self.spared else 2)
         if has_grown or now > self._steered_s + STEER_GAP_S:
             self._steered_s, self._lane_count = now, len(paths.lanes)
-            self._world.spare(paths.lanes, self._spared)
+            self._world.spare(paths.lanes, self.spared)
             ignored = [self._world.ignores_ports(lane) for lane in paths.ends.hashed.values()]
             self._ignores_ports = bool(ignored) and all(ignored)
             if not self._ignores_ports and paths.neighbours.changes:
