@@ -235,6 +235,7 @@ static void adopt(Pump *pump, Channel *channel) {
     if (channel->next - channel->oldest >= channel->mask) widen_ring(channel);
     channel->messages[channel->next++ & channel->mask] = message;
     message->flow->users++;
+    if (body->passing) message->flow->passed_bytes += length;
     message_queue(message, &message->flow->fresh);
     flow_stir(pump->spray, message->flow);
 }

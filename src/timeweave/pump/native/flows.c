@@ -22,6 +22,7 @@ Flow *flow_of(Pump *pump, uint64_t group) {
     Flow *flow = node != flows ? OWNER(node, Flow, node) : resize(NULL, sizeof(Flow));
     if (node == flows) {
         flow_init(flow);
+        flow->is_opening = true;
         flow->group = group, flow->window_bytes = RELAYS_WINDOW_BYTES, flow->least_bytes = pump->spray->given.datagram_bytes;
     }
     list_remove(&flow->node);
@@ -53,7 +54,9 @@ static void begin(Pump *pump, Run *run) {
     flow->trip_s = 2 * latencies / bytes + 3 * spray->noise_s + flow->queue_s + 4 * spray->given.datagram_bytes * busy_s / bytes;
     flow->usual_trip_s = flow->trip_s;
     flow->slack = within(SLACK_TARGETS * (flow->queue_s + spray->noise_s) / flow->trip_s, LEAST_SLACK, 1);
-    double usual_bytes = fmin(bytes * run->coding.ratio * flow->trip_s / flow->span_s, bytes) + spray->given.datagram_bytes;
+    bytes = bytes * run->coding.ratio + fmin(flow->passed_bytes, MOST_PASSED * bytes); /* it is likely to relay as much again */
+    flow->passed_bytes = 0, flow->is_opening = false;
+    double usual_bytes = bytes * fmin(flow->trip_s / flow->span_s, 1) + spray->given.datagram_bytes;
     flow->usual_bytes = usual_bytes * flow->span_s;
     flow->least_bytes = fmax(LEAST_WINDOW * usual_bytes, spray->given.datagram_bytes);
     flow->window_bytes = is_new ? usual_bytes : within(flow->window_bytes, LEAST_OPENING * usual_bytes, slackened(flow, MOST_OPENING) * usual_bytes);
@@ -145,16 +148,19 @@ void flows_reopen(Spray *spray) {
 }
 
 void flow_lost(Flow *flow, int bytes) {
+    flow->is_opening = false;
     flow->window_bytes = fmax(flow->window_bytes - LOSS_CUT * sqrt(flow->slack) * bytes / boldness(flow), flow->least_bytes);
 }
 
-void flow_answered(Spray *spray, Flow *flow, const Channel *channel, int bytes, Delay delay) {
+void flow_answered(Spray *spray, Flow *flow, Channel *channel, int bytes, Delay delay) {
     if (flow == &spray->prompt) return;
     if (!flow->trip_s) flow->trip_s = delay.trip_s + spray->noise_s;
     double usual_s = delay_target_s(spray, channel, flow);
     double lag = flow->lag_s ? flow->lag * flow->span_s / flow->trip_s + LAG_BIAS : 0;
     double target_s = usual_s * boldness(flow) * within(1 + LAG_GAIN * lag, LEAST_TARGET, MOST_TARGET);
     double change = GROWTH * within((target_s - fmax(delay.queue_s, 0)) / fmin(flow->trip_s, DELAY_TARGETS * usual_s), -LEAST_CHANGE, 1);
+    if (flow->is_opening && region_of(spray, channel)->queue_s > usual_s) flow->is_opening = false;
+    if (flow->is_opening) change = 1;
     if (change < 0 || flow->flying_bytes > slackened(flow, FILLED) * flow->window_bytes)
         flow->window_bytes = fmax(flow->window_bytes + change * bytes, flow->least_bytes);
     flow->trip_s += (fmax(delay.trip_s, STAMP_S) - flow->trip_s) * fmin(bytes / flow->window_bytes / 2, 0.1);

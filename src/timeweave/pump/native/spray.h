@@ -14,76 +14,83 @@
 
 #include "datagrams.h"
 
-/* A flow aims at a queue, its *target*: the lesser of these shares, and the hosts' noise. */
-#define QUEUE_SHARE 0.25 /* of a full queue: links stay busy, and bursts still fit */
-#define STEP_SHARE 0.04  /* of the step, which ends about so much late */
-#define MOST_QUEUE_S 0.2 /* on a very slow link, whose heartbeats wait in that queue too */
-#define STEPLESS_QUEUE_S 0.03 /* where no step is known, as for a brief one, an answer or a relay */
+/* A flow aims at a queue, its *target*: the least of the first three, and the hosts' noise. */
+#define QUEUE_SHARE 0.25           /* of a full queue: links stay busy, and bursts still fit */
+#define STEP_SHARE 0.04            /* of the step, which ends about so much late */
+#define MOST_QUEUE_S 0.2           /* on a very slow link, whose heartbeats wait in that queue too */
+#define STEPLESS_QUEUE_S 0.03      /* where no step is known, as for a brief one, an answer or a relay */
 #define FULL_QUEUE_BYTES 1048576.0 /* a usual switch's */
 #define LEAST_NOISE_S 50e-6        /* by which interrupts are put off, even on an idle host */
 #define MOST_NOISE_S 0.003         /* longer delays are queues */
 
-#define GROWTH 0.11        /* of a window, in a round trip that is all queue and that finds none */
-#define LOSS_CUT 1.5      /* of the bytes of a unit that is overdue */
-#define LEAST_WINDOW 0.03 /* of what the timetable needs */
-#define LEAST_OPENING 0.4 /* of that, however small the last step's window became */
-#define MOST_OPENING 1.25  /* and however large, as when the others had ended */
-#define FILLED 0.63       /* of a window, which must be in flight for it to grow */
+/* Its window. */
+#define GROWTH 0.11       /* of itself in a round trip with no queue. More overfills fast links, where only losses show a queue */
+#define LEAST_CHANGE 2.2  /* times that, by which it shrinks at most for a queue */
+#define DELAY_TARGETS 3.0 /* a longer round trip makes it no slower to move */
+#define LOSS_CUT 1.5      /* times the bytes that are lost */
+#define LEAST_WINDOW 0.03 /* of what its timetable needs */
+#define LEAST_OPENING 0.4 /* of that as a step opens, however small the last step's window became */
+#define MOST_OPENING 1.25 /* and however large, as when the others had ended */
+#define FILLED 0.63       /* of it must be in flight for it to grow */
 #define CATCH_UP 2.7      /* windows in a round trip, at most, so that a window is no burst */
-#define SLACK_TARGETS 4.0 /* on a longer round trip, those three margins shrink: a queue holds little of its window */
-#define LEAST_SLACK 0.1
+#define SLACK_TARGETS 4.0 /* on a longer round trip those three margins shrink, since a queue holds little of a window */
+#define LEAST_SLACK 0.1   /* of each, so that a window can still grow */
+#define MOST_PASSED 4.0   /* times its own bytes, that a host counts on relaying in a step */
 #define AHEAD 1.25        /* windows of frames are built, so that threads can work while others send */
-#define FAIRNESS 0.5      /* the power of its need by which a flow's target rises, so that windows follow timetables */
-#define LEAST_NEED 0.5    /* its need is what its timetable asks for, over its window */
-#define MOST_NEED 64.0
-#define CROWDED_TRIPS 1.5 /* of its usual ones, from which others' queues raise that need */
+
+/* Who gives way. A flow's *need* is the window that its timetable asks for, over the one that it has. */
+#define FAIRNESS 0.5      /* the power of its need by which its target rises, and its cuts fall */
+#define LEAST_NEED 0.5    /* so that a flow which is held back keeps a target */
+#define MOST_NEED 64.0    /* enough to get a share beside TCP, which fills the whole queue */
+#define CROWDED_TRIPS 1.5 /* of its usual round trips, from which others' queues raise its need */
 #define LAG_GAIN 1.5      /* targets, for each round trip by which a host lags behind its group */
-#define LAG_BIAS 0.1      /* round trips by which heads are out of date */
-#define OTHERS 10.0       /* units in the running mean of how far the group has got */
+#define LAG_BIAS 0.1      /* round trips by which others' heads are out of date */
+#define OTHERS 10.0       /* units in the running mean of that lag */
 #define LEAST_TARGET 0.15 /* of the usual one, for a host that leads */
 #define MOST_TARGET 3.0   /* and for one that lags */
 
-#define UNIT_S 300e-6     /* on its links. Longer units cost less processor, and balance links worse */
-#define WINDOW_UNITS 4.0  /* at the least, or a window would be all or nothing */
-#define SHORT_PIECES 8.0  /* times, and the noise, for which a receiver waits for the rest of a unit */
-#define PATIENCE 1.8      /* mean deviations of a round trip, until a unit is overdue */
-#define STALE_TRIPS 2.0   /* with no receipt from a rack, after which scouts' round trips count */
-#define HEDGE 2.0         /* and targets */
+/* Units. */
+#define UNIT_S 300e-6      /* on its links. Longer units cost less processor, and balance links worse */
+#define WINDOW_UNITS 4.0   /* in a window at the least, or it would be all or nothing */
+#define SHORT_PIECES 8.0   /* pieces' times, and the noise, for which a receiver waits for the rest of a unit */
+#define PATIENCE 1.8       /* mean deviations beyond the usual round trip, until a unit is overdue */
+#define HEDGE 2.0          /* and so many targets, since a needless repeat crosses the full link too */
 #define CHEAP_BYTES 2048.0 /* a brief step's unit that is shorter costs little to repeat, and waits for no target */
-#define BACK_OFF 1.5      /* times its channel's latest round trip, at the least, once it has been overdue twice */
-#define DEFERRAL 50.0     /* targets for which an overdue unit waits behind new ones: it may only be late */
+#define BACK_OFF 1.5       /* times its channel's latest round trip, at the least, once it has been overdue twice */
+#define DEFERRAL 50.0      /* targets for which an overdue unit waits behind new ones: it may only be late */
+#define STALE_TRIPS 2.0    /* with no receipt from a rack, after which scouts' round trips count */
 
-#define SCOUTING 0.25      /* scouts for each unit that meets its target, and a tenth of that with no queue */
-#define LOSS_SCOUTS 2.0   /* after a loss */
-#define MOVING 3.0        /* how readily a way gives place to a quicker one */
-#define JUMPING 1.0       /* and to a far quicker one */
-#define SURE_NOISES 1.0   /* by which a way must be quicker than another */
-#define LOOK_AHEAD 0.9    /* round trips, by which scouts go before a frame to a host that has lately had none */
-#define FRESH_TRIPS 2.0   /* for which what a way has met still holds */
-#define BUSY_TRIPS 4.0    /* a way that rests for longer gets no scouts beside its units */
-#define CHALLENGERS 1.0   /* new ways that those scouts try, beside the last frame's */
-#define AHEAD_SCOUTING 5.5 /* the chance of that, over the share of its target that the rack's queue is */
-#define AHEAD_MOVING 0.28  /* the chance that a frame takes one, for each round trip that it would gain */
-#define LOST_AHEAD 1.0    /* of its wait, the queue that a scout is taken to have met if it has not come back */
-#define AHEAD_JUMPING 1.0 /* and for one that is far quicker */
-#define DELAY_TARGETS 3.0 /* a longer round trip makes a window no slower to move */
-#define LEAST_CHANGE 2.2  /* times its growth, by which a window shrinks at most */
+/* Ways, and the scouts that go beside units. */
+#define SCOUTING 0.25   /* scouts for each unit that meets its target, and a tenth of that with no queue */
+#define BUSY_TRIPS 4.0  /* a way that rests for longer gets none */
+#define LOSS_SCOUTS 2.0 /* after a loss */
+#define LOSS_QUEUES 3.0 /* targets of queue, for which a loss counts in its rack's mean */
+#define MOVING 3.0      /* how readily a way gives place to a quicker one */
+#define JUMPING 1.0     /* and to a far quicker one */
+#define SURE_NOISES 1.0 /* by which it must be quicker */
+#define CLONING 0.3     /* the chance that a unit with no idle way copies a good one, and draws no new one */
+
+/* The scouts that go ahead of a frame, to a host that has lately had none. */
+#define LOOK_AHEAD 0.9      /* round trips. With fewer they are not back in time, and with more they are out of date */
+#define FRESH_TRIPS 2.0     /* for which what a way has met still holds */
+#define AHEAD_SCOUTING 5.5  /* their chance, over the share of its target that the rack's queue is */
+#define AHEAD_MOVING 0.28   /* the chance to take the new way, for each round trip that it gains. More makes links swing */
+#define AHEAD_JUMPING 1.0   /* and for one that is far quicker */
 #define SCOUTED_BYTES 100e3 /* that may follow one scout */
-#define LOSS_QUEUES 3.0   /* targets of queue, for which a loss counts in its rack's mean */
-#define CLONING 0.3       /* the chance that a unit with no idle way copies a good one, and draws no new one */
 
-#define WARY_FROM 0.25     /* of its units overdue, from which a host sends payloads only by ways that have been answered */
-#define WARY_UNITS 16.0    /* in the running mean of that share */
-#define WARY_UNTIL 0.85    /* of its scouts answered, */
-#define WARY_SCOUTS 64.0   /* among so many */
-#define WARY_VOLLEY 16.0   /* scouts, so that one nearly always gets through a fabric that has lost half of its spines */
-#define SILENT_SCOUTS 4.0  /* in each volley at a host that answers nothing */
-#define SILENT_SHARE 0.25  /* of its silence, between volleys */
-#define MOST_VOLLEY_GAP_S 0.25
-#define MINDED_S 1.0       /* in which no piece has come through, after which Python may try other paths */
-#define MASKED_S 0.5       /* of silence, after which a link that should be spared is better than none */
-#define STUCK_S 10.0       /* of silence, which ends a channel, or a message that has come in part */
-#define IDLE_S 600.0       /* after which a channel or a flow is forgotten */
+/* Dead ways, and silent hosts. */
+#define WARY_FROM 0.25         /* of its units overdue, from which a host sends payloads only by ways that have been answered */
+#define WARY_UNITS 16.0        /* in the running mean of that share */
+#define WARY_UNTIL 0.85        /* of its scouts answered, */
+#define WARY_SCOUTS 64.0       /* among so many */
+#define WARY_VOLLEY 16.0       /* scouts, so that one nearly always gets through a fabric that has lost half of its spines */
+#define SILENT_SCOUTS 4.0      /* in each volley at a host that answers nothing */
+#define SILENT_SHARE 0.25      /* of its silence, between volleys */
+#define MOST_VOLLEY_GAP_S 0.25 /* by which a host that is back is found */
+#define MINDED_S 1.0           /* in which no piece has come through, after which Python may try other paths */
+#define MASKED_S 0.5           /* of silence, after which a link that should be spared is better than none */
+#define STUCK_S 10.0           /* of silence, which ends a channel, or a message that has come in part */
+#define IDLE_S 600.0           /* after which a channel or a flow is forgotten */
 
 enum { MOST_ENDS = 16, MOST_IDLE_WAYS = 4096, MOST_OPEN = 1 << 14, MOST_UNSENT_BYTES = 1 << 20 };
 enum { MOST_SEARCHED = 16 }; /* of the latest flows, for the one that a head names */
@@ -160,7 +167,12 @@ struct Channel {
     uint32_t idle_first, idle_count, idle_room;
     Draw good, rival; /* the latest to be answered; and the latest that a scout has tried */
     bool has_good;
-    struct { Draw usual, best; double sent_s, usual_s, best_s, bytes; bool is_open; } ahead; /* scouts for its next frame, and the quickest so far */
+    struct { /* two scouts for its next frame: by the way that it would take, and by a new one */
+        Draw usual, best;
+        double sent_s, usual_s, best_s; /* and the queues that they met; infinite until they are back */
+        double bytes;                   /* that are still to take the new way */
+        bool is_open;                   /* the frame has yet to choose */
+    } ahead;
     double used_s;
     double free_s; /* until when it takes any source port, since those allowed went unanswered */
     double rival_queue_s, rival_s;
@@ -186,6 +198,8 @@ struct Flow {
     double window_bytes, least_bytes, flying_bytes;
     double usual_bytes;  /* the window that its timetable needs, at one timetable a second */
     double queued_bytes; /* of frames that have passed the line, and have yet to leave */
+    double passed_bytes; /* that this host has relayed for it since its latest step began */
+    bool is_opening;     /* a relay's window doubles in each round trip, until it meets a queue or a loss */
     double slack;        /* from 0 to 1: how far its window may be from what it uses */
     double queue_s;      /* its target, less the noise; 0 if each channel has its own */
     double trip_s, usual_trip_s, span_s;
@@ -335,7 +349,7 @@ Flow *flow_of(Pump *pump, uint64_t group);
 void flow_stir(Spray *spray, Flow *flow);
 bool flow_expects_more(const Flow *flow);
 void flow_admit(Pump *pump, Flow *flow);
-void flow_answered(Spray *spray, Flow *flow, const Channel *channel, int bytes, Delay delay);
+void flow_answered(Spray *spray, Flow *flow, Channel *channel, int bytes, Delay delay);
 void flows_reopen(Spray *spray);
 void flow_lost(Flow *flow, int bytes); /* or negative, for bytes that were only late */
 void flows_hear(Spray *spray, const Head *head, double now_s);

@@ -80,7 +80,7 @@ void ways_look_ahead(Pump *pump, Channel *channel, const Flow *flow, double now_
     channel->ahead.usual = channel->idle_count ? idle_at(channel, 0)->draw : channel->has_good ? channel->good : draw_new(spray, channel);
     channel->ahead.sent_s = now_s, channel->ahead.usual_s = channel->ahead.best_s = INFINITY, channel->ahead.is_open = true;
     scout(pump, channel, channel->ahead.usual, true);
-    for (double left = CHALLENGERS; left > spray_chance(spray); left--) scout(pump, channel, draw_new(spray, channel), true);
+    scout(pump, channel, draw_new(spray, channel), true);
 }
 
 void way_keep(Channel *channel, Draw draw, double used_s, double queue_s) {
@@ -112,7 +112,7 @@ void way_choose(Pump *pump, Unit *unit, double now_s) {
     Channel *channel = unit->message->channel;
     const Flow *flow = unit->message->flow;
     if (!unit->tries && channel->ahead.is_open) {
-        double usual_s = fmin(channel->ahead.usual_s, (now_s - channel->ahead.sent_s) * LOST_AHEAD);
+        double usual_s = fmin(channel->ahead.usual_s, now_s - channel->ahead.sent_s); /* if its scout is not back */
         double gain_s = fmax(usual_s - fmax(channel->ahead.best_s, 0) - SURE_NOISES * spray->noise_s, 0);
         double share = gain_s / (fmax(usual_s, 0) + delay_target_s(spray, channel, flow));
         bool moves = spray_chance(spray) < AHEAD_MOVING * gain_s / flow->trip_s + AHEAD_JUMPING * share * share * share * share;
