@@ -73,5 +73,6 @@ void delay_learn(Spray *spray, Channel *channel, const Flow *flow, Delay delay) 
     region->spread_s += (fabs(beyond_s - region->trip_s) - region->spread_s) / MEAN_OF;
     region->trip_s += (beyond_s - region->trip_s) / MEAN_OF;
     region->queue_s += (delay.queue_s - region->queue_s) / MEAN_OF;
+    region->seen_s += (delay.queue_s - region->seen_s) / MEAN_OF;
     channel->trip_s = delay.trip_s, region->learned_s = delay.sent_s + delay.trip_s;
 }

@@ -147,9 +147,18 @@ void flows_reopen(Spray *spray) {
     }
 }
 
-void flow_lost(Flow *flow, int bytes) {
+/* How likely it is that a full queue lost it. */
+static double blame(Spray *spray, const Message *message) {
+    const Flow *flow = message->flow;
+    double queue_s = delay_target_s(spray, message->channel, flow) - spray->noise_s;
+    double hidden = SEEN_NOISES * spray->noise_s / queue_s, seen = region_of(spray, message->channel)->seen_s / (BLAMED_QUEUE * queue_s);
+    return within(fmax(hidden, seen), LEAST_BLAME, 1);
+}
+
+void flow_lost(Spray *spray, const Message *message, int bytes) {
+    Flow *flow = message->flow;
     flow->is_opening = false;
-    flow->window_bytes = fmax(flow->window_bytes - LOSS_CUT * sqrt(flow->slack) * bytes / boldness(flow), flow->least_bytes);
+    flow->window_bytes = fmax(flow->window_bytes - LOSS_CUT * sqrt(flow->slack) * blame(spray, message) * bytes / boldness(flow), flow->least_bytes);
 }
 
 void flow_answered(Spray *spray, Flow *flow, Channel *channel, int bytes, Delay delay) {

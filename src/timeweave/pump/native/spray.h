@@ -28,6 +28,9 @@
 #define LEAST_CHANGE 2.2  /* times that, by which it shrinks at most for a queue */
 #define DELAY_TARGETS 3.0 /* a longer round trip makes it no slower to move */
 #define LOSS_CUT 1.5      /* times the bytes that are lost */
+#define LEAST_BLAME 0.1    /* of that, where a queue would have shown and none has: the link is lossy */
+#define SEEN_NOISES 4.0    /* a target of so many shows */
+#define BLAMED_QUEUE 0.3   /* of a target, from which a loss is surely a queue's */
 #define LEAST_WINDOW 0.03 /* of what its timetable needs */
 #define LEAST_OPENING 0.4 /* of that as a step opens, however small the last step's window became */
 #define MOST_OPENING 1.25 /* and however large, as when the others had ended */
@@ -112,7 +115,8 @@ struct Ends {
 
 /* What the round trips to one rack have been beyond their paths' own. One pair has too few. */
 typedef struct {
-    double queue_s, trip_s, spread_s;
+    double queue_s, seen_s; /* the first counts losses too */
+    double trip_s, spread_s;
     double least_s, heard_s, learned_s;
 } Region;
 
@@ -351,7 +355,7 @@ bool flow_expects_more(const Flow *flow);
 void flow_admit(Pump *pump, Flow *flow);
 void flow_answered(Spray *spray, Flow *flow, Channel *channel, int bytes, Delay delay);
 void flows_reopen(Spray *spray);
-void flow_lost(Flow *flow, int bytes); /* or negative, for bytes that were only late */
+void flow_lost(Spray *spray, const Message *message, int bytes); /* or negative, for bytes that were only late */
 void flows_hear(Spray *spray, const Head *head, double now_s);
 
 /* arrivals.c */

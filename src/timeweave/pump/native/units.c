@@ -225,7 +225,7 @@ static void overdue(Pump *pump, Unit *unit, double now_s) {
     Flow *flow = unit->message->flow;
     land(pump, unit);
     int bytes = unit->bytes * missing_of(unit) / unit->count;
-    if (unit->sent_s >= spray->wary_s) flow_lost(flow, bytes);
+    if (unit->sent_s >= spray->wary_s) flow_lost(spray, unit->message, bytes);
     way_lost(pump, unit, now_s);
     gauge_lost(pump, unit->message, unit->draw, bytes);
     if (unit->tries >= SILENT_TRIES && channel->heard_s < unit->sent_s) channel_fall_silent(pump, channel, now_s);
@@ -270,7 +270,7 @@ static void answer(Pump *pump, Unit *unit, bool is_whole, Delay delay, double no
     if (lost) gauge_lost(pump, message, unit->draw, unit->bytes * lost / unit->count);
     way_report(pump, message->channel, unit->draw, unit->bytes, delay.queue_s + pump->spray->noise_s);
     if (unit->timer >= 0) way_answered(pump, unit, delay.queue_s, delay.trip_s), land(pump, unit);
-    if (lost) flow_lost(message->flow, unit->bytes * lost / unit->count), defer(pump->spray, unit, now_s);
+    if (lost) flow_lost(pump->spray, message, unit->bytes * lost / unit->count), defer(pump->spray, unit, now_s);
     else unit_end(pump, unit);
 }
 
@@ -307,7 +307,7 @@ void unit_hear(Pump *pump, const Receipt *receipt, double arrived_s) {
     Draw draw = {receipt->label.end, receipt->label.port};
     gauge_arrived(pump, channel, message->flow, draw, bytes, delay);
     if (!unit || unit->timer < 0) gauge_lost(pump, message, draw, -bytes);
-    if (!unit || unit->timer < 0) flow_lost(message->flow, -bytes);
+    if (!unit || unit->timer < 0) flow_lost(pump->spray, message, -bytes);
     flow_answered(spray, message->flow, channel, bytes, delay);
     if (unit) answer(pump, unit, is_whole, delay, now_s);
     if (is_whole) message_settle(pump, message, receipt, arrived_s);
