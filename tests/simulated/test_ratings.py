@@ -2,7 +2,7 @@
 
 import pytest
 
-from benchmarks import clusters
+from benchmarks import clusters, fabrics
 from benchmarks.simulated import Scene, simulate
 from benchmarks.simulated.controller import Controller
 from timeweave.model.faults import Fault
@@ -54,3 +54,14 @@ def test_the_bursts_of_a_tree_get_no_link_rated_slow():
 def test_links_that_are_faster_than_the_file_says_are_filled():
     steps = steps_of(rate_factor=2.0, steps=14)
     assert steps[0].ratio > 1.5 > steps[-1].ratio and not steps[-1].reported
+
+
+def test_on_three_tiers_a_slow_leaf_is_named_and_not_the_cores_that_its_units_crossed():
+    topology = clusters.hashed(fabrics.pods(2, 2, 4, spines=2, cores=2))
+    faults = [
+        Fault("degrade-link", STRUCK, factor=0.1, tail="p1r0a", head=f"p1spine{k}") for k in (0, 1)
+    ]
+    workload = clusters.whole_cluster(topology, "all-to-all", 256 << 10)
+    result = simulate(Scene(workload, 10, faults, slowdown=1000, gap_s=0.05))
+    assert result.ok and result.steps[-1].reported
+    assert all(step.reported.keys() <= result.steps[-1].true.keys() for step in result.steps)

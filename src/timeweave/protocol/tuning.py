@@ -184,6 +184,7 @@ SURE_UNITS, SURE_DEVIATIONS = 10, 3  # fewer can be chance
 TIED_GAIN = 0.01  # links that explain the same units are all named
 LOSSY, HEAVY_LOSS = 0.002, 0.1  # of a link's bytes; with the second it is as good as slow
 ODD_LOSSES, LOSS_MEMORY = 4, 0.8  # times its parallels'; and what is kept of them with each sample
+OWN_LOSSES = 0.6  # of all in the fabric, to name a lossy cable; half as many keep it named
 RERATED = 0.35  # of a rating; samples differ by less, and each change may cost a solve
 TRACED_UNITS = 12  # of each kind, in one report
 UNTRACED_UNITS, TRACE_PATIENCE_S = 2, 3.0  # that wait for their traces at one host, and how long

@@ -42,7 +42,7 @@ class Ratings:
         self._factor, self._use = np.ones((2, count))  # the second is a mean, while it is slow
         self._against = np.zeros(count, np.int64)  # samples in a row that have belied its factor
         self._lost = np.zeros((5, count))  # recent sums, which `_judge_losses` names
-        self._loss = np.zeros(count)
+        self._loss, self._all_losses = np.zeros(count), 0.0
         self._owed = np.zeros(count)  # units that it has lost since shortly before its last answer
         self._missed = np.zeros(count)  # scouts that each of its parallels has passed since then
         self._answered_s, self._slow_s, self._doubted_s = np.full((3, count), -inf)
@@ -196,10 +196,12 @@ class Ratings:
         is_alone = share > tuning.ODD_LOSSES * self._others(share)
         is_alone &= seen.units < self._others(seen.units) / self._others(1.0 * crossed).clip(1)
         has_queue = (seen.wait > tuning.LONG_WAIT) & ~is_alone | seen.is_held_up
-        # Steps that open too fast overfill many queues, too briefly to show in their waits.
-        has_queue |= (losses + opposite(losses)) * tuning.ODD_LOSSES < losses.clip(0).sum() * 2
         is_lossy = is_sure & ((self._loss > 0) | ~has_queue & (losing > tuning.AGREEING_SAMPLES))
         is_lossy |= (self._members.summed(self._members.is_losing) > 0) & (losing > 1)
+        # Steps that open too fast overfill many queues, too briefly to show in their waits.
+        self._all_losses = tuning.LOSS_MEMORY * self._all_losses + seen.all_losses
+        least = tuning.OWN_LOSSES * self._all_losses / np.where(self._loss > 0, 2, 1)
+        is_lossy &= losses + opposite(losses) > least
         self._loss = share * is_lossy * (share < tuning.HEAVY_LOSS) * ~self._has_slow_answers(seen)
 
     def _judge_deaths(self, seen: Reading, now: float) -> np.ndarray:

@@ -60,6 +60,7 @@ class Reading(NamedTuple):
     losses: np.ndarray  # units, less those that were only late
     doubts: np.ndarray  # the two added, which is the variance of that
     lost_share: np.ndarray  # of its bytes, if no other link explains those
+    all_losses: float  # on any link
 
     @classmethod
     def of(cls, units: Units, reports: np.ndarray, rate: np.ndarray) -> Reading:
@@ -85,4 +86,4 @@ class Reading(NamedTuple):
         losses = units.total(lost) * is_own, units.total(units.is_lost) * is_own
         share = lost_size / (arrived + lost_size).clip(1e-30)
         rates = surely, use, is_full, wait, is_held_up
-        return cls(count, units.total(units.is_scout), *rates, *losses, share)
+        return cls(count, units.total(units.is_scout), *rates, *losses, share, lost.sum())
