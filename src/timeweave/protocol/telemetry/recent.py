@@ -145,7 +145,7 @@ class Recent:
         self.meter = Meter()
         self._slowest: dict[tuple[int, float], SlowStep] = {}  # by group and second
         self._delays: dict[int, Delays] = {}  # these two by group, since the last report
-        self._loads: dict[int, tuple[Roster, int, int]] = {}  # steps with counts, and their bytes
+        self._loads: dict[int, tuple[Roster, int, float]] = {}  # sums of loads, and of squares
         # Each group's steps by k, the latest last; and the group that committed latest is last.
         self._groups: dict[int, tuple[Roster, dict[int, Kept]]] = {}
 
@@ -184,9 +184,13 @@ class Recent:
         self.meter.failed(roster.membership, history[-1].called_s if is_open else now, now)
 
     def note_load(self, roster: Roster, load_bytes: int, steps: int = 1) -> None:
-        """The sum of so many steps' `HostCall.load_bytes`."""
-        _, count, total_bytes = self._loads.get(roster.id, (roster, 0, 0))
-        _put(self._loads, roster.id, (roster, count + steps, total_bytes + load_bytes))
+        """The sum of so many steps' `HostCall.load_bytes`.
+
+        Each weighs as much as its bytes, or the mean would depend on how many tiny calls, such as
+        `run`'s commits, fall between two heartbeats.
+        """
+        _, total, squares = self._loads.get(roster.id, (roster, 0, 0.0))
+        _put(self._loads, roster.id, (roster, total + load_bytes, squares + load_bytes**2 / steps))
 
     def delays(self, roster: Roster) -> Delays:
         if roster.id not in self._delays:
@@ -218,9 +222,9 @@ class Recent:
         steps = nlargest(REPORTED_STEPS, self._slowest.values(), key=lambda step: step.took_s)
         steps.sort(key=lambda step: step.committed_s)
         usage, loads = self.meter.take(now), dict[str, float]()
-        for roster, count, total_bytes in self._loads.values():
+        for roster, total, squares in self._loads.values():
             launch = launch_name(roster.membership.group)
-            loads[launch] = max(loads.get(launch, 0.0), LEAST_LOAD_BYTES + total_bytes / count)
+            loads[launch] = max(loads.get(launch, 0.0), LEAST_LOAD_BYTES + squares / total)
         counters = replace(self.counters, late=dict(latest), slow_steps=steps, usage=usage)
         longest = nlargest(REPORTED_STEPS, self._delays.values(), key=lambda it: it.span_s)
         counters.delays, counters.vitals = [it.report() for it in longest], Vitals(load_bytes=loads)
