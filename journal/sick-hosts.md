@@ -48,13 +48,24 @@ another host just after a move now also marks that move as futile, which would h
 counts, the root was three times as loaded as the rest, and so never sick. A broadcast is now no load on its root.
 
 **A host's lost packets are its own.** When a spine died behind hashing switches, hosts lost 7 to 14% of their packets, unevenly, and one was moved
-for it in each of two runs. Lost packets now count only while no link between switches is dead, and from four times the usual share.
+for it in each of two runs. Lost packets now count only while no link between switches is dead. I also asked for four times the usual share, and then a host at 10% loss
+was not replaced in three runs of four on datagrams. It is twice again, which has not been measured there.
 
 **One host's counts show what a call needs.** The busiest host's own bytes explained little of an uneven step, since a rack's hosts share its uplinks.
 A healthy job had 15% of its time unexplained. Votes now carry each host's bytes on its 16 busiest links, and the root adds them up. That halved it.
 
 **A wait may grow without bound.** A simulated host that crashed 25 times was kept out for many minutes, and a test of recovery failed. The wait now ends after
 60 s of heartbeats with no gap. A host that goes on freezing never gets that far, so the bound costs nothing.
+
+**A mean over calls is a host's load.** Two or three tiny commits fell between heartbeats, so the mean varied by half, and a late rank probably passed for a hot
+expert: it was replaced after 29 s, after 34 s, and twice not within 38 s. Calls now weigh as much as their bytes. That too has yet to be measured.
+
+## A healthy job on busy cores
+
+`bad_day --healthy-s` ran 8 hosts, 2 spares and 3 controllers on one core beside two spinning processes, with hot ranks that changed every minute.
+Over TCP it moved no rank in 17 minutes. Over datagrams it moved none for 14 minutes. A whole test suite then joined it on that core, and it moved rank 0
+twice for lateness (21% and 44%), and nothing more in the next 13 minutes. A root's agent waits longer for a crowded processor, and so holds up its own rank. That extra
+wait now excuses lateness. No real run has followed that change, and none has lasted an hour. The hour in the tests draws its times from a model.
 
 ## A slow link that `why` did not name
 

@@ -12,7 +12,7 @@ import numpy as np
 
 from timeweave.control.health import tuning
 from timeweave.protocol.telemetry.delays import usual
-from timeweave.remote.health import GroupDelays, Lost, Symptom, Vitals
+from timeweave.remote.health import GroupDelays, Lost, LostTo, Symptom, Vitals
 
 # A host that stands still also calls late and seems to have dead ports, so these are in order.
 CAUSES_FIRST: tuple[Symptom, ...] = ("stalls", "packets", "ports", "late")
@@ -53,7 +53,8 @@ class Reading(NamedTuple):
     """One host's last heartbeat."""
 
     paused: float = 0.0  # a share of the time
-    contention: float = 0.0  # its agent's wait for a processor, over its time on one
+    queued: float = 0.0  # likewise, for which its agent waited for a processor
+    contention: float = 0.0  # that wait, over its time on one
     lost_packets: float = 0.0  # a share
     load_bytes: float = 0.0
 
@@ -89,10 +90,14 @@ class Diagnosis:
             if it.symptom == "late":
                 work = self._load_ratio(it.host, now_s)
                 extra_s = tuning.WORK_PER_BYTE * max(work - 1, 0) * delays.computing_s
+                # On crowded hosts a root's agent waits longer, and so holds up its own ranks.
+                queued = self._readings.get(it.host, Reading()).queued - self._usual(now_s).queued
+                extra_s += max(queued, 0) * delays.span_s
                 if work >= tuning.HEAVY:
                     accounts.pop(key, None)
                 lost_s = 0.0 if work >= tuning.HEAVY else max(lost_s - extra_s, 0)
-                costs.append(Lost("load", it.lost_s - lost_s, it.host, it.rank))
+                excuse: LostTo = "load" if work > 1 + max(queued, 0) else "stalls"
+                costs.append(Lost(excuse, it.lost_s - lost_s, it.host, it.rank))
             costs.append(Lost(ailing.get(it.host, it.symptom), lost_s, it.host, it.rank))
             charges[key] = lost_s, it.longest_s
         for key, charge in (dict.fromkeys(accounts, (0.0, 0.0)) | charges).items():
@@ -105,7 +110,10 @@ class Diagnosis:
         """A `load_bytes` of 0 is of a time with no call that has counts."""
         span_s, before = vitals.span_s, self._readings.get(host, Reading())
         shares = vitals.paused_s / span_s, vitals.queued_s / (vitals.working_s or inf), lost_packets
-        own = self._readings[host] = Reading(*shares, load_bytes or before.load_bytes)
+        own = Reading(
+            shares[0], vitals.queued_s / span_s, *shares[1:], load_bytes or before.load_bytes
+        )
+        self._readings[host] = own
         self._loads[host] = max(own.load_bytes, before.load_bytes)
         peers, overrun, work = (
             self._usual(now_s),
@@ -116,9 +124,7 @@ class Diagnosis:
         stalled_s = max(own.paused - peers.paused, 0) * span_s
         stalled_s += max(queued_s, 0) * (work < tuning.HEAVY)  # or its own rank takes the processor
         crowding = min(max(work, 1), tuning.MOST_CROWDING)
-        # Its peers lose what they send to it, which is a larger part of all in a small job.
-        ratio = min(max(len(self._readings) / 4, 2), tuning.LOSSY_RATIO)
-        is_lossy = lost_packets > crowding * tuning.LOSSY + ratio * peers.lost_packets
+        is_lossy = lost_packets > crowding * tuning.LOSSY + tuning.LOSSY_RATIO * peers.lost_packets
         lossy_s = (is_lossy and now_s > self._broken_s) * overrun * span_s
         accounts = self._accounts.setdefault(OWN, {})
         self._charge(accounts, (host, "stalls"), stalled_s, vitals.longest_stall_s, span_s, now_s)

@@ -11,7 +11,7 @@ HEAVY = 1.4  # times the median host's bytes. The others may then have no work t
 WORK_PER_BYTE = 2.0  # bytes understate a hot rank's work: cold ranks get fewer than they send
 CONTENTION_RATIO = 2.0  # on one crowded core, agents wait 8 to 15 times as long as they work
 LOSSY = 0.02  # of a host's packets, beyond a multiple of the usual share. Full queues drop fewer
-LOSSY_RATIO = 4.0  # among 16 hosts, one with lossy ports loses 6 to 8 times what the others do
+LOSSY_RATIO = 2.0  # its peers lose what they send to it, beside what full queues drop
 MOST_CROWDING = 4.0  # a host with more bytes fills queues, and may lose so many times `LOSSY`
 PEERS_S = 1.0  # for which one look at all of a launch's hosts serves
 
