@@ -90,9 +90,6 @@ class Job:
         self._stopwatch.committed(recent.Record(0, "all-to-all", began_s), timeline, self._own)
         for host, load in zip(hosts, self.load, strict=True):
             self._recent[host].note_load(self._roster, int(1e6 * max(load, self.load.mean())))
-            self._recent[host].note_load(
-                self._roster, tiny := int(self.random.integers(1, 4)), tiny
-            )
         for host in (it for it in self.hosts if self.now_s >= self._beat_s[it] + HEARTBEAT_EVERY_S):
             self._beat(host)
         spares = [host for host in self.hosts if host not in hosts]

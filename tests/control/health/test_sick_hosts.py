@@ -5,6 +5,8 @@ import pytest
 
 from tests.control.health.model import NAME, Job
 from timeweave.control.health import tuning
+from timeweave.protocol.calls import Roster
+from timeweave.protocol.telemetry.recent import Recent
 from timeweave.report.health import describe_losses, describe_sick
 
 AILMENTS = {
@@ -125,6 +127,16 @@ def test_a_host_is_not_blamed_for_the_packets_that_a_dead_uplink_loses():
     job.has_dead_uplink, job.lossy["h5"] = True, 0.2
     job.run(60)
     assert not job.made and not job.health.sick_hosts()
+
+
+def test_tiny_calls_do_not_change_a_hosts_load():
+    roster, loads = Roster(Job().record.membership, "h0"), []
+    for commits in 1, 3:
+        recent = Recent()
+        recent.note_load(roster, 2 << 20, steps=2)
+        recent.note_load(roster, commits, steps=commits)
+        loads.append(recent.report(0).vitals.load_bytes[NAME])
+    assert loads == pytest.approx([1 << 20] * 2, rel=0.01)
 
 
 def test_an_order_outlives_its_leader_and_binds_one_launch():
