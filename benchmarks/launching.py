@@ -172,7 +172,8 @@ def run(
         news.last_s("started", size)
 
         roles = {"leader": service.processes[service.status().leader].pid, "root": pids[0]}
-        roles |= {"agent": pids[len(names) // 2 + 1], "rank": pids[len(names) + size // 2]}
+        usual = max(len(names) // 3, 1)  # the faults take the last hosts
+        roles |= {"agent": pids[usual], "rank": pids[len(names) + usual * ranks]}
         before_s = {role: _use(pid)[0] for role, pid in roles.items()}
         start_s, processor_s = time.monotonic(), service.processor_s()
         os.write(openers[0], bytes(size))
