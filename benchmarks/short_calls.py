@@ -16,6 +16,7 @@ import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
+from importlib.util import find_spec
 from itertools import product
 from multiprocessing.connection import Client, Connection, Listener
 from typing import Any
@@ -163,6 +164,8 @@ def main(
     gaps_ms: tuple[float, ...],
     turns: int,
 ) -> None:
+    if names != ("plain",) and not find_spec("torch"):
+        raise click.ClickException("PyTorch is not installed: install it, or pass --sender plain")
     rows = [("hosts", "call", "size", "gap", *names, *(f"{it} / {names[-1]}" for it in names[:-1]))]
     for hosts in counts:
         with ExitStack() as stack:
