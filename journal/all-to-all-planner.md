@@ -86,7 +86,7 @@ A sender that cannot choose a path gets an even share on each, and can still ste
 
 The prices are the certificate. The flow takes only routes that the fabric [offers](../docs/networks.md), while the bound allows any
 path, so the ratio includes what the route table costs. Agents keep the paths, and
-[spread their bytes over the step](../docs/architecture.md#a-step); the epochs prove that links and buffers can meet the finish.
+[spread their bytes over the step](../docs/architecture.md#one-call-through-the-code); the epochs prove that links and buffers can meet the finish.
 
 Relays are used where a pair has no route, or where they save more than they cost. A pair's bytes are one chunk unless they must be
 cut to fit an epoch or a buffer, or to even out the links. With varying counts, each host's bytes are shared among its links by their
