@@ -48,8 +48,9 @@ another host just after a move now also marks that move as futile, which would h
 counts, the root was three times as loaded as the rest, and so never sick. A broadcast is now no load on its root.
 
 **A host's lost packets are its own.** When a spine died behind hashing switches, hosts lost 7 to 14% of their packets, unevenly, and one was moved
-for it in each of two runs. Lost packets now count only while no link between switches is dead. I also asked for four times the usual share, and then a host at 10% loss
-was not replaced in three runs of four on datagrams. It is twice again, which has not been measured there.
+for it in each of two runs. Lost packets now count only while no link between switches is dead. I also asked for four times the usual share, and a host at 10% loss
+was then not replaced in three runs of four on datagrams. The ratio may not have been the cause: once senders reacted less to such loss, the host was replaced
+after 14 s with the same ratio. It is twice again, which gave 16 s.
 
 **One host's counts show what a call needs.** The busiest host's own bytes explained little of an uneven step, since a rack's hosts share its uplinks.
 A healthy job had 15% of its time unexplained. Votes now carry each host's bytes on its 16 busiest links, and the root adds them up. That halved it.
@@ -58,7 +59,7 @@ A healthy job had 15% of its time unexplained. Votes now carry each host's bytes
 60 s of heartbeats with no gap. A host that goes on freezing never gets that far, so the bound costs nothing.
 
 **A mean over calls is a host's load.** Two or three tiny commits fell between heartbeats, so the mean varied by half, and a late rank probably passed for a hot
-expert: it was replaced after 29 s, after 34 s, and twice not within 38 s. Calls now weigh as much as their bytes. That too has yet to be measured.
+expert: it was replaced after 29 s, after 34 s, and twice not within 38 s. Calls now weigh as much as their bytes. One run then gave 18 s.
 
 ## A healthy job on busy cores
 
