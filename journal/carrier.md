@@ -55,6 +55,36 @@ What is left over TCP is the lock, which a frame still takes about six times, an
 
 Beside four BBR flows the last gets 0.33, and beside one Reno flow 0.54 to its 0.40.
 
+## A dead spine
+
+Under 48 slowed hosts with two spines, a job kept only half of its throughput while one was dead, and single steps took 12 to 22 s. I suspected the votes. A trace of each host's window showed three other causes:
+
+- Three round trips in four were dead, and each loss cut the window, down to one datagram, though nothing queued. A payload on a dead way then held that window for a whole timeout.
+- A brief step's units waited for a queue of 256 KiB, which is 0.7 s on those links, before each of several tries in a row.
+- A brief step's rate had passed for that of faster links, so large steps were told to go 24 times too fast.
+
+Now a host whose units are often overdue turns *wary*: it reopens its windows, and sends payloads only by ways that a scout has just tried. Simulated, over the bound, in the four steps with a dead spine:
+
+| 50 hosts | Before | Wary from 40% overdue | From 25%, with windows reopened, 16 scouts, and short waits for short units |
+|---|---|---|---|
+| All-to-all of 6 ms | 2.8, 1.4, 6.6, 2.0 | 4.2, 1.4, 3.7, 5.2 | 1.7, 1.4, 1.5, 1.3 |
+| The same, slowed | not run to its end | 2.4, 2.2, 3.7, 3.1 | 1.5, 2.0, 4.6, 1.7 |
+| Small all-gather, in seconds | 2.9, 2.4, 3.1, 1.8 | 1.9, 1.2, 2.4, 0.7 | 0.4, 0.2, 0.2, 0.1 |
+
+The 4.6 is a step whose plan still avoids the spine that has healed, when the other dies. The first step after a spine heals takes 1.6 to 2.2. Neither was mended.
+
+## A cap on each flow
+
+Ports have 200 Mb/s, and each flow is held to 20. Figures are later steps over the bound.
+
+| Routing | 0.6.0 | Now |
+|---|---|---|
+| ECMP, 2 hosts | 3 to 10 | 1.05, by the 64 source ports |
+| Static, 2 hosts | 10 | 1.05 to 1.14, from the third step |
+| Static, 4 hosts | 3.3 | 1.05 to 1.26, on busy cores |
+
+With static routes a host opens 24 connections once most of the ports on its paths are rated slow. Asking for all ports, or for one direction of each, missed half of the runs: the coordinator cannot tell which end of a path is at fault.
+
 ## Tracing in place of steering
 
 A drain needs to know routes, and switches hash UDP differently from TCP. So a probe is now a datagram from one of the 64 sources, and a pair of ports is confined to the sources that were traced round the link.

@@ -14,7 +14,7 @@ def star(*bonds):
     return Topology(hosts, links, (Switch("s"),))
 
 
-def connections(topology):
+def connections(topology, slow=None):
     """How many the first host has to each other."""
     pump, hosts = Pump(1, 0), range(1, len(topology.hosts))
     fabric = Fabric(topology, lambda route: bytes(route[-1:]).ljust(LANE_BYTES, b"\0"), 9000)
@@ -22,6 +22,7 @@ def connections(topology):
     routes = [next(iter(fabric.table.routes(0, host))) for host in hosts]
     for route in routes:
         paths.number(route)
+    paths.bonds.suspect(slow or {})
     pump.close()
     lanes = set(zip(paths.paths, paths.lanes, strict=True))
     return [sum(path == route for path, _ in lanes) for route in routes]
@@ -34,3 +35,11 @@ def test_a_path_has_twins_if_either_end_is_a_bond():
 
 def test_only_so_many_paths_of_a_large_group_have_twins():
     assert connections(star(*[2] * 100)).count(4) == tuning.MOST_TWINNED
+
+
+def test_a_cap_on_each_flow_is_suspected_only_if_most_ports_of_a_small_group_are_slow():
+    every = dict.fromkeys(range(6), 0.1)
+    assert connections(star(1, 1, 1), every) == [tuning.CAPPED_FLOWS // 2] * 2
+    assert connections(star(1, 1, 1), {0: 0.1, 1: 0.1}) == [1, 1]
+    assert connections(star(1, 1, 1), dict.fromkeys(every, 0.0)) == [1, 1]
+    assert set(connections(star(*[1] * 16), dict.fromkeys(range(32), 0.1))) == {1}

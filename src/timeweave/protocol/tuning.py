@@ -234,6 +234,8 @@ LONGEST_QUEUE_S = 12.0  # for so long, the silence of a link that was slow may b
 # Bonds. The weights of a path's twins follow the rules of pump/native/twins.c
 TWINS = 4  # connections of a path; on two cables, more learn slowly and end no better
 MANY_TWINS = 8  # on more cables
+CAPPED_FLOWS = 24  # of a host, where each is capped: clouds allow one 5 or 10% of a port
+CAPPED_SHARE = 0.7  # of its rate: if most ports on a host's paths get less, a cap is suspected
 MOST_TWINNED = 64  # paths of one host: so many can even out all the others
 BOND_QUEUES = 1.5  # times the usual queue, since a bond's cables never fill alike
 FLOOR_ROUNDS, FLOOR_QUEUES = 4, 2  # over which a plain count of what crossed is averaged
