@@ -222,7 +222,7 @@ def test_a_host_whose_timers_are_late_probes_less_until_they_are_not():
     async def scenario(fabric):
         async def probes_in(for_s):
             before = fabric.probes.total()
-            await spare(fabric, uplink(fabric), for_s)
+            await spare(fabric, one_spine, for_s)
             return (fabric.probes.total() - before) / len(fabric.hosts) / for_s
 
         async def hog():
@@ -230,12 +230,13 @@ def test_a_host_whose_timers_are_late_probes_less_until_they_are_not():
                 loop.now_s += 0.07
                 await asyncio.sleep(0.001)
 
+        one_spine = frozenset(fabric.table.links_in[fabric.topology.index["spine0"]])
         loop, hogging = asyncio.get_running_loop(), asyncio.create_task(hog())
         await probes_in(10)
-        busy = await probes_in(10)
+        assert 0 < await probes_in(10) < 3
         hogging.cancel()
         await probes_in(8)
-        assert 0 < busy < min(3, await probes_in(5))
+        assert await probes_in(5) > 6
 
     simulated(scenario, leaf_spine(4, 4, 4))
 
