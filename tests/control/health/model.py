@@ -41,7 +41,7 @@ class Job:
         self.now_s, self.is_busy, self.replaces_sick = 1000.0, busy, replaces_sick
         self.late_s, self.stalled, self.queued, self.lossy = (defaultdict(float) for _ in range(4))
         self.port_left, self.load, self.extra_s = {}, np.ones(size), np.zeros(size)
-        self.has_dead_uplink = False
+        self.has_dead_uplink, self.stepping = False, NAME  # the launch that makes the steps
         self.faults, self.moves, self._tickets = {}, {}, count()
         self._recent = {host: recent.Recent() for host in self.hosts}
         self._beat_s = {it: self.now_s - self.random.uniform(0, 3) for it in self.hosts}
@@ -127,8 +127,10 @@ class Job:
         vitals.paused_s = vitals.span_s * self.random.binomial(15, self.stalled[host]) / 15
         vitals.paused_s += vitals.longest_stall_s
         counters.lost_share = self.lossy[host] + max(self.lossy.values()) / self.size
+        for delays in counters.delays:
+            delays.launch = self.stepping
         beat = Heartbeat(Registration(host, 1, "", 1), counters, self.now_s)
-        beat.launches = [NAME] * (host in self.present)
+        beat.launches = [self.stepping] * (host in self.present)
         self.health.hear(msgspec.msgpack.decode(msgspec.msgpack.encode(beat), type=Heartbeat))
 
     def _join(self, host, rank, generation=-1):

@@ -7,6 +7,7 @@ from tests.control.health.model import NAME, Job
 from timeweave.control.health import tuning
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.telemetry.recent import Recent
+from timeweave.remote.rendezvous import workers_launch
 from timeweave.report.health import describe_losses, describe_sick
 
 AILMENTS = {
@@ -127,6 +128,14 @@ def test_a_host_is_not_blamed_for_the_packets_that_a_dead_uplink_loses():
     job.has_dead_uplink, job.lossy["h5"] = True, 0.2
     job.run(60)
     assert not job.made and not job.health.sick_hosts()
+
+
+@pytest.mark.parametrize(("launch_id", "moves"), [("id", 1), ("another", 0)])
+def test_only_a_launchs_own_workers_get_its_ranks_moved(launch_id, moves):
+    job = Job()
+    job.stepping, job.late_s["h5"] = f"job:{workers_launch(launch_id, 7)}:0", 0.5
+    job.run(30)
+    assert len(job.made) == moves
 
 
 def test_tiny_calls_do_not_change_a_hosts_load():

@@ -17,7 +17,7 @@ from timeweave.control.health.ledger import Ledger
 from timeweave.control.health.moves import FUTILE, Moves
 from timeweave.control.state.records import HostFaults, LaunchMoves
 from timeweave.remote.health import JobLosses, Move, SickHost
-from timeweave.remote.rendezvous import Join, is_of_workers
+from timeweave.remote.rendezvous import Join, works_for
 from timeweave.remote.telemetry import Heartbeat
 
 log = logging.getLogger(__name__)
@@ -208,7 +208,7 @@ class Health:
     def _stepping_for(self, record: Record) -> Iterator[Diagnosis]:
         """A `Job`'s steps are made by its workers, which have a launch of their own."""
         for name, it in self._launches.items():
-            is_workers = it.job == record.membership.job and is_of_workers(name)
+            is_workers = it.job == record.membership.job and works_for(name, record.launch_id)
             if is_workers or name == record.membership.group:
                 yield it
 
