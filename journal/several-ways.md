@@ -22,3 +22,8 @@ The last row's remainder is one reminder, which waits 2 ms and two round trips. 
 - **Copies always** would cost every healthy step. Resends are common in busy steps, though, so such a group is wary most of the time.
 - **Over 64 hosts** the root could not read five copies of each vote. There only repeated messages go by several ways.
 - **A loop to avoid:** a wary vote makes the root ask for copies. If that made members' votes wary, it would never end. So the two are separate flags.
+
+## Not solved
+
+With one of two spines dead under 50 simulated hosts at real speed, the commit of the step that is struck still took 20 to 140 ms. The cause has not been traced. Half of all ways are dead there, so five
+copies still lose one word in 32, and a lost release is copied only once before its member asks, 40 ms later. The next thing to try is to repeat that copy while the group is wary.
