@@ -85,9 +85,10 @@ static void tell_what_came(Pump *pump, Partial *partial) {
     reply(pump, partial->back, &partial->head, receipt);
 }
 
-static void note_unit(Pump *pump, Partial *partial, const uint8_t *back, const Head *head, double arrived_s) {
+static void note_unit(Pump *pump, Partial *partial, const uint8_t *back, const Head *head, int count, double arrived_s) {
     Spray *spray = pump->spray;
     bool waits = !list_empty(&partial->cut_short), is_same = waits && partial->head.label.stamp == head->label.stamp && partial->head.piece < head->piece;
+    is_same &= head->piece + count - (head->label.count ? head->label.count : MOST_BURST) <= partial->head.piece; /* units may share a stamp */
     if (head->label.count && is_same) list_remove(&partial->cut_short);
     if (head->label.count) return;
     if (waits && !is_same) tell_what_came(pump, partial);
@@ -147,7 +148,7 @@ static void take(Pump *pump, Channel *channel, const uint8_t *back, const Head *
         bool is_whole = keep(pump, partial, head, count, bytes, stride);
         if (is_whole) receipt.verdict = deliver(pump, channel, head, partial->buffer->bytes, arrived_s), answers = true;
         for (int i = 0; i < head->label.count; i++) receipt.got |= (uint64_t)has_bit(partial->got, receipt.first + i) << i;
-        if (!is_whole) note_unit(pump, partial, back, head, arrived_s);
+        if (!is_whole) note_unit(pump, partial, back, head, count, arrived_s);
         partial_leave(pump, partial);
     }
     if (receipt.verdict == WHOLE_MESSAGE + DAMAGED && is_news) TALLY(pump, back + SOURCE_AT, damaged, 1);

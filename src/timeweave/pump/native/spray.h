@@ -70,6 +70,7 @@
 #define LOSS_QUEUES 3.0 /* targets of queue, for which a loss counts in its rack's mean */
 #define MOVING 3.0      /* how readily a way gives place to a quicker one */
 #define JUMPING 1.0     /* and to a far quicker one */
+#define CRAWLING 2.0    /* targets beyond its rack's mean queue, from which a way is left with no rival */
 #define SURE_NOISES 1.0 /* by which it must be quicker */
 #define CLONING 0.3     /* the chance that a unit with no idle way copies a good one, and draws no new one */
 
@@ -83,6 +84,7 @@
 
 /* Dead ways, and silent hosts. */
 #define WARY_FROM 0.25         /* of its units overdue, from which a host sends payloads only by ways that have been answered */
+#define WARY_QUEUE 0.5         /* of its target: behind a longer queue, a unit is more likely late than lost */
 #define WARY_UNITS 16.0        /* in the running mean of that share */
 #define WARY_UNTIL 0.85        /* of its scouts answered, */
 #define WARY_SCOUTS 64.0       /* among so many */

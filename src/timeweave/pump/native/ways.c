@@ -144,8 +144,15 @@ void way_answered(Pump *pump, const Unit *unit, double queue_s, double trip_s) {
     Spray *spray = pump->spray;
     Channel *channel = unit->message->channel;
     spray->overdue -= spray->overdue / WARY_UNITS;
+    double target_s = delay_target_s(spray, channel, unit->message->flow);
+    if (queue_s > fmax(region_of(spray, channel)->seen_s, 0) + CRAWLING * (target_s + spray->noise_s)) {
+        if (is_same(channel->good, unit->draw)) channel->has_good = false;
+        if (channel->has_good) way_keep(channel, channel->good, unit->sent_s, NAN);
+        else ways_scout(pump, channel, LOSS_SCOUTS);
+        return;
+    }
     double gain_s = channel->rival_s >= unit->sent_s - 2 * STAMP_S ? fmax(queue_s - channel->rival_queue_s - SURE_NOISES * spray->noise_s, 0) : 0;
-    double share = gain_s / (fmax(queue_s, 0) + delay_target_s(spray, channel, unit->message->flow));
+    double share = gain_s / (fmax(queue_s, 0) + target_s);
     double chance = MOVING * gain_s / (unit->rested_s + trip_s) + JUMPING * share * share * share * share;
     bool moves = gain_s && spray_chance(spray) < chance;
     trust(channel, moves ? channel->rival : unit->draw, unit->sent_s, moves ? NAN : queue_s);
@@ -157,7 +164,8 @@ void way_lost(Pump *pump, const Unit *unit, double now_s) {
     Channel *channel = unit->message->channel;
     Spray *spray = pump->spray;
     uint32_t kept = 0;
-    if (unit->tries == 1) spray->overdue += (1 - spray->overdue) / WARY_UNITS;
+    bool is_queued = region_of(spray, channel)->seen_s > WARY_QUEUE * delay_target_s(spray, channel, unit->message->flow);
+    if (unit->tries == 1 && !is_queued) spray->overdue += (1 - spray->overdue) / WARY_UNITS;
     if (spray->overdue > WARY_FROM && !spray->wary_s) spray->wary_s = now_s, flows_reopen(spray);
     way_report(pump, channel, unit->draw, unit->bytes, -1);
     delay_note_loss(pump->spray, channel, unit->message->flow);
