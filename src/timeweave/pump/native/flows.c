@@ -166,9 +166,11 @@ void flow_answered(Spray *spray, Flow *flow, Channel *channel, int bytes, Delay 
     if (!flow->trip_s) flow->trip_s = delay.trip_s + spray->noise_s;
     double usual_s = delay_target_s(spray, channel, flow);
     double lag = flow->lag_s ? flow->lag * flow->span_s / flow->trip_s + LAG_BIAS : 0;
-    double target_s = usual_s * boldness(flow) * within(1 + LAG_GAIN * lag, LEAST_TARGET, MOST_TARGET);
+    bool queues_show = flow->queue_s > SEEN_NOISES * spray->noise_s;
+    double target_s = usual_s * boldness(flow) * within(1 + LAG_GAIN * lag, LEAST_TARGET, queues_show ? MOST_HURRY : MOST_TARGET);
     double change = GROWTH * within((target_s - fmax(delay.queue_s, 0)) / fmin(flow->trip_s, DELAY_TARGETS * usual_s), -LEAST_CHANGE, 1);
     if (flow->is_opening && region_of(spray, channel)->queue_s > usual_s) flow->is_opening = false;
+    if (change > 0 && queues_show) change *= within(1 + HURRY * lag, 1, MOST_HURRY);
     if (flow->is_opening) change = 1;
     if (change < 0 || flow->flying_bytes > slackened(flow, FILLED) * flow->window_bytes)
         flow->window_bytes = fmax(flow->window_bytes + change * bytes, flow->least_bytes);
