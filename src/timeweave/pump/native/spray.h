@@ -88,8 +88,8 @@
 #define WARY_FROM 0.25         /* of its units overdue, from which a host sends payloads only by ways that have been answered */
 #define WARY_QUEUE 0.5         /* of its target: behind a longer queue, a unit is more likely late than lost */
 #define WARY_UNITS 16.0        /* in the running mean of that share */
-#define WARY_UNTIL 0.85        /* of its scouts answered, */
-#define WARY_SCOUTS 64.0       /* among so many */
+#define WARY_UNTIL 0.8         /* of its scouts answered, */
+#define WARY_SCOUTS 32.0       /* among so many */
 #define WARY_VOLLEY 16.0       /* scouts, so that one nearly always gets through a fabric that has lost half of its spines */
 #define SILENT_SCOUTS 4.0      /* in each volley at a host that answers nothing */
 #define SILENT_SHARE 0.25      /* of its silence, between volleys */
@@ -265,7 +265,9 @@ struct Spray {
     double bytes_per_s; /* of the latest sender's links: a relay knows no other rate */
     double wake_s, volley_s, sweep_s;
     double overdue, wary_s; /* the share of its units that are; and since when it has been wary, or 0 */
-    int scouts, echoes;     /* lately, while it is */
+    int scouts, echoes;     /* on new ways, lately, while it is */
+    double counted_s;       /* since when those are counted */
+    double healed_s;        /* when it last ceased to be wary */
     bool is_announced; /* in memory: an event has told of its bursts */
 };
 

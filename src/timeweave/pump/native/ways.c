@@ -46,16 +46,16 @@ bool ways_are_in_doubt(const Spray *spray, Channel *channel) {
     return !channel->has_good;
 }
 
-static void count_echo(Spray *spray) {
-    if (!spray->wary_s || ++spray->echoes < WARY_SCOUTS) return;
-    if (spray->echoes > WARY_UNTIL * spray->scouts) spray->wary_s = spray->overdue = 0;
-    spray->scouts = spray->echoes = 0;
+static void count_echo(Spray *spray, double sent_s, double now_s) {
+    if (!spray->wary_s || sent_s < fmax(spray->counted_s, spray->wary_s) || ++spray->echoes < WARY_SCOUTS) return;
+    if (spray->echoes > WARY_UNTIL * spray->scouts) spray->wary_s = spray->overdue = 0, spray->healed_s = now_s;
+    spray->scouts = spray->echoes = 0, spray->counted_s = now_s;
 }
 
 static void scout(Pump *pump, const Channel *channel, Draw draw, bool is_ahead) {
     double now_s = clock_s(pump);
     draw = allowed(pump->spray, channel, draw, now_s);
-    pump->spray->scouts += pump->spray->wary_s > 0;
+    pump->spray->scouts += pump->spray->wary_s && !(is_ahead && is_same(draw, channel->ahead.usual));
     Burst *burst = spray_reply(pump->spray);
     Label label = {.channel = channel->id, .message = is_ahead, .kind = SCOUT, .port = draw.port, .end = draw.end};
     if (burst) *burst = (Burst){.way = way_of(channel, draw), .count = 1, .datagram_bytes = sizeof(Head), .bytes = sizeof(Head),
@@ -111,6 +111,8 @@ void way_choose(Pump *pump, Unit *unit, double now_s) {
     Spray *spray = pump->spray;
     Channel *channel = unit->message->channel;
     const Flow *flow = unit->message->flow;
+    /* The ways that it has kept all avoid what has healed. */
+    if (channel->used_s < spray->healed_s && !is_accepted(channel)) channel->idle_count = channel->has_good = false;
     if (!unit->tries && channel->ahead.is_open) {
         double usual_s = fmin(channel->ahead.usual_s, now_s - channel->ahead.sent_s); /* if its scout is not back */
         double gain_s = fmax(usual_s - fmax(channel->ahead.best_s, 0) - SURE_NOISES * spray->noise_s, 0);
@@ -183,9 +185,9 @@ void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arriv
     Spray *spray = pump->spray;
     Draw draw = {echo->label.end, echo->label.port};
     if (draw.end >= channel->end_count) return;
-    count_echo(spray);
     Delay delay = delay_measure(spray, channel, echo, 0, arrived_s);
     if (!echo->label.message || !is_same(draw, channel->ahead.usual)) gauge_arrived(pump, channel, &spray->prompt, draw, 0, delay);
+    if (!echo->label.message || !is_same(draw, channel->ahead.usual)) count_echo(spray, delay.sent_s, arrived_s);
     if (echo->label.message && delay.sent_s > channel->ahead.sent_s - 2 * STAMP_S) {
         if (is_same(draw, channel->ahead.usual)) channel->ahead.usual_s = delay.queue_s;
         else if (delay.queue_s < channel->ahead.best_s) channel->ahead.best = draw, channel->ahead.best_s = delay.queue_s;
