@@ -50,3 +50,16 @@ The profile was flat, with 157 functions a call, so trimming gained little. Wher
 the rank used 311 us of processor time a call, against 123 in the plain client. PyTorch's own part was 21, and the two views 41.
 
 **Left to try.** Make no `Work` unless the call lasts or fails. The watchers for lost ranks and deadlocks, and other threads' calls, would have to make it on demand.
+
+## Beside Gloo
+
+`beside_gloo --hosts 4 --shared`, on four cores of a busy machine. Cells are Timeweave's time over Gloo's in each of two or three runs, and after the semicolon the same with shared tensors.
+
+| Size | All-to-all | All-gather | Reduce-scatter | All-reduce |
+|---|---|---|---|---|
+| 4 KiB | 1.32, 0.98, 0.58 | 0.52, 0.41, 0.39 | 0.20, 0.24, 0.17 | 0.29, 0.29, 0.25 |
+| 1 MiB | 1.88, 0.96; 1.18, 0.77 | 0.87, 0.75; 0.61, 0.58 | 0.48, 0.35; 0.38, 0.30 | 0.88, 0.82; 0.85, 0.87 |
+| 16 MiB | 1.93, 1.70; 1.46, 1.33 | 1.17, 1.00; 0.73, 0.73 | 0.82, 0.80; 0.60, 0.64 | 1.88, 2.35; 1.92, 1.68 |
+
+The runs are of successive commits, and Gloo's own time varied by two. The target of at most 1 is missed for large all-to-alls and all-reduces.
+Three runs that included eight hosts were stopped at limits of 70 to 110 s, before they had printed anything. Whether they were slow or stuck is not known, so there is no figure for eight hosts or for 256 MiB.

@@ -26,3 +26,12 @@ About half of the time is now the rank's own Python: some sixty small calls of n
 
 A large dispatch keeps its records in shared memory now, which saves two copies and their new pages. Its first row still waits mostly for new pages, whenever a rank's share of the rows outgrows its buffer.
 Larger buffers would avoid that, but a failure must copy a buffer's whole length.
+
+## Results
+
+| Case | Before | Now | Target |
+|---|---|---|---|
+| 4 KiB on four hosts | 4.7 ms, on ten cores | 2.1 to 2.8 ms on four busy cores, and 4.0 in one run | 1 ms, missed |
+| `first_token two-racks --steps 6`, on 32 idle cores | 40 ms (worst 184), on another machine | 46 ms (worst 139) | 10 ms, missed |
+
+The first row took 71 ms in a run in which a spare buffer served only lengths within 8 times of its own, not 16, and the records were still copied. Each figure is from one run.
