@@ -15,6 +15,9 @@ Six simulated hosts with two ports, static routes. A sound step takes 0.25 s, an
 | 0.2 s, 2 s | Mean 0.34 | The same: it is never called dead | At once | At once |
 | One long cut | 0.46 | 0.46 | 6.6 s | 1 s |
 
+On 16 real processes with the first of these flaps, a job kept 70% of its sound goodput before, and 100% and 106% in two runs after, beside a bound without that port. With hashing switches it kept 102%.
+The later runs shared their cores with other work, which lowered the sound goodput from 0.79 to between 0.52 and 0.67, and so hides part of any cost.
+
 The slow return had two causes. TCP had backed off on the connections across the link, so it seemed dead again: they are now dialled anew.
 And each host kept its own suspicion for 10 s, while the coordinator saw a plan that fitted and asked for no deal: advice now pardons the link.
 
@@ -41,6 +44,9 @@ The first host that finds one, or begins a step, reports at once, and the coordi
 |---|---|---|---|
 | Before | 39 | 1.047 | 1.013; 1.036; 1.096 |
 | After | 11 | 1.043 | 1.014; 1.039; 1.052 |
+
+On 256 simulated hosts a sound step has 5 to 7 reports for 16, and a usual host's Python takes 7 to 8 ms for 12. The cores that 256 real agents keep busy were not measured again.
+Python was under half of those 15, so this alone cannot reach the target of 9.
 
 An alarm at 1.5 times the mean of the longest trips rang in most rounds, since a full link's queue is meant to grow. It now allows for that.
 On static routes a job needs 48 hosts for quiet rounds, and has none while deals change, as they may throughout a step with uneven counts.
