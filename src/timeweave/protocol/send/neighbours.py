@@ -15,7 +15,7 @@ from timeweave.protocol import tuning
 from timeweave.protocol.send.interfaces import Allowed, NumberedPaths
 
 WAYS = 4  # of a path: its own, and by neighbours
-GAIN = 1.5  # of weight in a step, for frames that are later by a whole step
+GAIN = 2.5  # of weight in a step, for frames that are later by a whole step
 RELAY_FRAMES = 1  # by which a neighbour must be sooner, since it adds a leg
 MEMORY_STEPS = 3  # after which a late address that has had no frames is tried again
 
