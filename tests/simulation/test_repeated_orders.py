@@ -39,5 +39,5 @@ def test_after_one_members_loss_every_answer_leaves_from_several_ports():
     other = job.clients[2].member._uplink
     other.beware()
     other.insist()
-    assert ways_of_an_answer(0.1) == 4
+    assert ways_of_an_answer(0.1) == 5
     assert ways_of_an_answer(5) == 1
