@@ -8,7 +8,6 @@ import pytest
 
 from benchmarks import clusters, switches
 from benchmarks.simulated import Scene, hashing, simulate
-from tests.open_bugs import still_open
 from tests.simulation.job import Violation, require
 from timeweave.model.faults import Fault
 from timeweave.model.topology import Host, Link, Switch, Topology
@@ -58,7 +57,6 @@ def test_steps_go_round_a_dead_uplink(seed):
     assert result.ok and min(step.time_s for step in result.steps[-3:]) < 3 * result.steps[2].time_s
 
 
-@still_open("the search is random, and one pair in 28 works", "no way was found")
 def test_steps_go_round_a_dead_uplink_by_the_only_pair_of_hosts_that_avoids_it():
     """Between the last rack and the rest, only one pair's addresses hash round it both ways."""
 
