@@ -162,7 +162,7 @@ class Advice(msgspec.Struct, array_like=True, tag=17):
     gatherer: int = -1  # the host to report through, if any
     gathered: bool = False  # it has come through one
     squeezed: bytes = b""  # in place of `slow`, `watched` and `use`, where those are long
-    alert_s: float = 0.0  # in a quiet round, how often hosts must look for trouble by themselves
+    alert_s: Seconds = 0.0  # in a quiet round, how often hosts must look for trouble by themselves
     divides: bool = False  # links are shared with another job, so a slowed step keeps no backlog
     hurry: bool = False  # a quiet round has been cut short, so all report now
 
