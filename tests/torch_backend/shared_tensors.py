@@ -3,6 +3,7 @@
 import copy
 import io
 import os
+import time
 
 import torch
 import torch.distributed as dist
@@ -47,6 +48,17 @@ def check_like_any_tensor():
     freed.untyped_storage().resize_(0)
     assert empty(LENGTH).data_ptr() == address
     assert empty(LENGTH).fill_(2).share_memory_().eq(2).all()
+
+
+def check_freed_in_flight():
+    """A call keeps its input's memory, which the next tensor would otherwise get."""
+    data, out = empty(LENGTH).copy_(shard(rank)), torch.empty(size, LENGTH)
+    time.sleep(0.2 * rank)
+    work = dist.all_gather_single(out.view(-1), data, async_op=True)
+    data.untyped_storage().resize_(0)
+    empty(LENGTH).fill_(-1)
+    work.wait()
+    assert out.equal(torch.stack([shard(each) for each in range(size)]))
 
 
 def check_forks():
@@ -98,6 +110,7 @@ def check_fsdp():
 
 
 check_like_any_tensor()
+check_freed_in_flight()
 gather_in_place(torch.empty(size, LENGTH), 0)
 check_experts()
 check_fsdp()

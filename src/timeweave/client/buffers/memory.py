@@ -16,7 +16,7 @@ import threading
 import weakref
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -60,6 +60,7 @@ class Segment(Mapping):
         self.file: MemoryFile | None = file  # None while it is private
         self.lock = threading.RLock()
         self._scratch = scratch
+        self.lease: weakref.ref[object] | None = None  # at whose end it is given to another array
 
     @contextlib.contextmanager
     def lending(self, file: MemoryFile) -> Iterator[int]:
@@ -112,6 +113,8 @@ class Region:
     file: MemoryFile
     offset: int
     length: int
+    # It thus outlasts the call, even if its tensor's storage is freed.
+    lease: object = field(default=None, kw_only=True)
 
     @property
     def array(self) -> np.ndarray:
@@ -189,9 +192,13 @@ def allocate(length: int) -> np.ndarray:
     return np.asarray(shared)[:length]
 
 
+def segment_of(allocated: np.ndarray) -> Segment | None:
+    return getattr(allocated.base, "base", None)
+
+
 def is_shared(allocated: np.ndarray) -> bool:
     """Whether an array that `allocate` returned is shared now."""
-    return bool(getattr(getattr(allocated.base, "base", None), "file", None))
+    return bool((segment := segment_of(allocated)) and segment.file)
 
 
 def _before_fork() -> None:
@@ -221,8 +228,8 @@ def locate(array: np.ndarray) -> Region | None:
         return None
     if not segment.file and length == segment.length:  # the call has all of it
         segment.share_again()
-    file = segment.file
-    return Region(segment, file, address - segment.address, length) if file else None
+    file, lease = segment.file, segment.lease and segment.lease()
+    return Region(segment, file, address - segment.address, length, lease=lease) if file else None
 
 
 class Pool:
