@@ -1,6 +1,6 @@
 # Datagrams on real sockets
 
-The transport itself does no I/O. This entry is about what carries it, and about what it made needless in the agent.
+[The transport](datagrams.md) does no I/O. This entry is about what carries it, and about what it made needless in the agent.
 Figures are from five cores of a virtual machine whose other cores were busy, unless they say otherwise.
 
 ## One port, and who may send
@@ -71,7 +71,23 @@ Now a host whose units are often overdue turns *wary*: it reopens its windows, a
 | The same, slowed | not run to its end | 2.4, 2.2, 3.7, 3.1 | 1.5, 2.0, 4.6, 1.7 |
 | Small all-gather, in seconds | 2.9, 2.4, 3.1, 1.8 | 1.9, 1.2, 2.4, 0.7 | 0.4, 0.2, 0.2, 0.1 |
 
-The 4.6 is a step whose plan still avoids the spine that has healed, when the other dies. The first step after a spine heals takes 1.6 to 2.2. Neither was mended.
+The 4.6 is a step in which the other spine dies, just after the first has healed. The echoes of an old volley of scouts could end a host's wariness, so now only those of counted scouts do.
+A host that ceases to be wary also forgets its ways, which all avoid the healed switch. That took the fast case's first step after a healing from 1.7 to between 1.2 and 1.4. The slowed case still has steps of 3 to 4.
+**What failed:** forgetting ways while that false exit remained made hosts flap, and a step took ten times the bound. In one run, which also let a wary host doubt its ways anew, a step failed.
+
+## Real bytes
+
+Each is one run, as first step, median and worst over the bound. "Now" is commit 5e3650c7 on a quiet machine of 32 cores. The figures of 0.6.0 are its published ones, from another machine, but for `small-pods`.
+
+| Case | 0.6.0 | Now | Target |
+|---|---|---|---|
+| `small-pods` | 1.29, 1.20, 1.61 | 1.17, 1.21, **1.87** | 1.09, worst 1.3 |
+| `small-sites` | 4.14, 1.40, 1.99 | 4.12, 1.39, **2.27** | 1.2, worst 1.45 |
+| `ecmp-degraded-256` | 2.08, 1.21, 1.30 | 1.27, **1.33**, **2.32** | 1.10, first 1.25 |
+| 48 hosts while a spine of two is dead, of their healthy throughput | 35% | 60%, and 73% in a shorter run | 80% |
+
+All targets are missed. On slowed links, datagrams win first steps and dead spines, and lose the worst steps. With 256 hosts, healthy steps took 1.18 to 1.25. After the uplink slowed they took 1.41, 1.62, 2.32 and 1.93,
+switches dropped 4,100 packets a step on average, and an agent held 155 MB. The cause is not known. A pair has four packets a step there, and the machine had 26 cores busy.
 
 ## A cap on each flow
 
@@ -84,6 +100,13 @@ Ports have 200 Mb/s, and each flow is held to 20. Figures are later steps over t
 | Static, 4 hosts | 3.3 | 1.05 to 1.26, on busy cores |
 
 With static routes a host opens 24 connections once most of the ports on its paths are rated slow. Asking for all ports, or for one direction of each, missed half of the runs: the coordinator cannot tell which end of a path is at fault.
+
+## Left to try
+
+- Take the lock once for a whole read of datagrams, as connections do. A burst now takes it four times at its receiver.
+- Send a receipt by a way that is known to work, and not by its unit's port number. With half of the spines dead, that doubles the ways that are answered.
+- Keep an MTU for each peer, and try the stated one again now and then.
+- Give a link with a ceiling its share of the traced ports.
 
 ## Tracing in place of steering
 

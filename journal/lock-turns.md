@@ -35,6 +35,10 @@ A pump with no threads, or with no large step, takes one connection a turn, so s
 
 The fast path is a tenth quicker still, as it claims a receive with no lock. That was not worth a second copy of the rules.
 
+A whole agent with 255 peers was not timed beside 0.6.0 on a quiet machine, nor with ten or sixteen cores. On six cores of a slower machine it moved 1.9 to 2.1 GB/s, at 1.9 to 2.0 core-s a GB.
+There one pump with ten threads moved 4.5 GB/s in frames of 60 KiB, 7.8 in frames of 240 KiB, and 3.2 as datagrams. So 100 Gb/s on ten cores has not been shown.
+Frames that grow while the processor limits a step were not built: all hosts must cut a step alike, so the root would have to order it.
+
 ## Sums
 
 | One core, eight terms, GB/s of terms | float32 from memory | In the cache | bfloat16 from memory | float16 |
