@@ -67,10 +67,7 @@ def across_one_trunk(queue_bytes: float) -> list[Job]:
     ]
 
 
-FLOODED = still_open("the full queue drops all that it sends", "^a healthy host is called silent")
-
-
-@pytest.mark.parametrize("queue_bytes", [pytest.param(1 << 20, marks=FLOODED), float("inf")])
+@pytest.mark.parametrize("queue_bytes", [1 << 20, float("inf")])
 def test_steps_that_need_a_minute_of_one_trunk_fail_in_time(queue_bytes):
     jobs = across_one_trunk(queue_bytes)
     jobs[0].network.run(30)

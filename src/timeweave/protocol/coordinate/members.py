@@ -67,7 +67,8 @@ class Members:
         is_far = abs(np.log(share.clip(1e-9) / self.factor.clip(1e-9))) > 2 * tuning.RERATED
         self.factor = np.where(is_slow & is_far, share.clip(tuning.LEAST_FACTOR), self.factor)
         # Ways come back to a healed link only slowly. Until then its queue is the shorter.
-        is_prompt = (longer < -tuning.LONG_WAIT / 2) | (waits < tuning.LONG_WAIT / 4 * scouts)
+        is_prompt = -longer > np.maximum(tuning.LONG_WAIT / 2, (tuning.SURE_DEVIATIONS - 1) * error)
+        is_prompt |= waits < tuning.LONG_WAIT / 4 * scouts
         is_prompt &= (scouts > tuning.SURE_UNITS / 2) & ~is_losing
         self.factor[is_ripe & ((share > tuning.USUAL_USE) | is_prompt)] = 1
         self.is_losing = is_losing & ~queues & (share < 1 / tuning.SLOW) | self.is_losing & (
