@@ -295,7 +295,9 @@ class Peer:
             self._echo_s = beat.sent_s
             if beat.doubts or self.ranks or self.troubles:
                 doubts = beat.doubts or Doubts([], [])
-                self._note(doubts, arrived_s, fresh_s, max(left_s, left_at_s))
+                # A trouble's age includes any pause in which the ping waited to be read.
+                read_s = beat.echo_s + beat.waited_s if isinstance(beat, Pong) else -inf
+                self._note(doubts, arrived_s, fresh_s, max(left_s, left_at_s, read_s))
         if fresh_s > max(arrived_s - timing.TOO_OLD_S, self.heard_s):
             self.heard_s, self.lag_s = fresh_s, max(fresh_s - left_s, 0.0)
         back = {tempo for tempo in self._warned if self.heard_s > self._now() - tempo.warn_s}

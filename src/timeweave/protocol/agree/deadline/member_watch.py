@@ -250,10 +250,10 @@ class Lookout:
     def _out_of_time(self, now: float, trouble: Trouble | None, silence: Trouble | None) -> Verdict:
         root, loss, deafness = self._uplink.root, None, trouble
         if trouble and trouble.cause.kind == "silent":
-            loss, deafness = (
-                trouble if now > trouble.since_s + limits.SURE_SILENCE_S else None,
-                None,
-            )
+            # A root that is behind a full queue may hear nothing from a healthy host for long.
+            is_queued = root and root.last_queued_s > limits.QUEUED_S
+            sure_s = timing.TOO_OLD_S if is_queued else limits.SURE_SILENCE_S
+            loss, deafness = trouble if now > trouble.since_s + sure_s else None, None
         if root and silence and is_surely_silent(now, root, self._uplink.arrived_s):
             loss = most_telling([loss, silence])
         return at_the_deadline(now, self._roster, loss, deafness, self.slowness(now))
