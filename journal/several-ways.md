@@ -27,3 +27,6 @@ The last row's remainder is one reminder, which waits 2 ms and two round trips. 
 
 With one of two spines dead under 50 simulated hosts at real speed, the commit of the step that is struck still took 20 to 140 ms. The cause has not been traced. Half of all ways are dead there, so five
 copies still lose one word in 32, and a lost release is copied only once before its member asks, 40 ms later. The next thing to try is to repeat that copy while the group is wary.
+
+Copies also cost leases. On four ECMP hosts that shared two cores, late answers made the group wary with no loss. Then 49% of its calls ran in C, at a median of 4.3 ms, against 86% and 2.3 ms with no copies
+(one run each). On four cores, over 99% did. The C should drop orders that only repeat what it knows.
