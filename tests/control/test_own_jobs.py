@@ -79,7 +79,7 @@ def test_only_the_administrator_raises_a_weight_and_the_job_stays_the_users(serv
     submit = "job", "submit", "train", workload
     assert "only the administrator" in command(ann, *submit, "--weight", 2, fails=True)
     command(ann, *submit, "--weight", 0.5)
-    command(service.state, *submit, "--weight", 3)
+    assert "belongs to 'ann'" in command(service.state, *submit, "--weight", 3)
     command(ann, *submit)
     assert ((job := service.settle()["train"]).owner, job.weight) == ("ann", 3)
 

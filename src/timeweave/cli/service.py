@@ -37,6 +37,8 @@ class Service:
         label += f", revision {job.revision}"
         label += f", a return to revision {job.returned_to}" * bool(job.returned_to)
         self.show(job, f"{job.name}: " + ("accepted" if job.pending else job.version + label))
+        if job.owner not in ("", self.state.owner):
+            click.echo(f"it belongs to {job.owner!r}, and serves no other's launches", err=True)
         if job.replanned and not job.pending:
             click.echo(f"its workload was planned again, because {job.replanned}", err=True)
         if silent := job.silent_hosts:
