@@ -69,28 +69,28 @@ Fans and their weights, races and pings, the redialling of lanes, the choice bet
 
 ## Where it stands
 
-`python -m benchmarks.simulated DIR --connect`, with one seed. These ran before the last three changes in the table, which left the short case of rails as it was (1.33).
-*Charged* is with `--processor-factor 1`, on a machine with over twice as many busy threads as cores.
+`python -m benchmarks.simulated DIR --connect`, with one seed. Constants were tuned on a short form of `rails-3ms`, and not on the other three.
+*Charged* is with `--processor-factor 1`, before the last three changes in the table, on a machine with over twice as many busy threads as cores.
 
 | Case | TCP: summed, worst | Datagrams: first, median, worst, summed | Charged: summed |
 |---|---|---|---|
-| `rails-3ms` | 9.1, 21.8 | 1.29, 1.35, 1.47, 1.34 | 4.3 |
-| `dual-3ms` | 11.2, 76.3 | 1.58, 1.09, 1.65, 1.12 | 7.7 |
-| `rails-10ms` | 1.95, 3.6 | 1.13, 1.08, 1.28, 1.10 | 3.2 |
-| `pods-40ms` | 1.30, 3.6 | 1.11, 1.10, 1.79, 1.13 | 1.39 |
+| `rails-3ms` | 9.1, 21.8 | 1.31, 1.34, 1.47, 1.34 | 4.3 |
+| `dual-3ms` | 11.2, 76.3 | 1.26, 1.11, 1.33, 1.13 | 7.7 |
+| `rails-10ms` | 1.95, 3.6 | 1.08, 1.09, 1.26, 1.10 | 3.2 |
+| `pods-40ms` | 1.30, 3.6 | 1.15, 1.06, 1.94, 1.12 | 1.39 |
 
 | Case, with an uplink at a quarter unless it says otherwise | TCP: first, median, worst | Datagrams |
 |---|---|---|
-| 64 hosts at real speed | 1.07, 1.07, 1.15 | 1.04, 1.04, 1.05 |
-| 128 hosts at real speed, in trains of 8 packets | | 1.09, 1.12, 1.12 |
-| 256 hosts, likewise, with two frames a pair | | 1.16, 1.24, 1.46 |
+| 64 hosts at real speed | 1.07, 1.07, 1.15 | 1.04, 1.04, 1.04 |
+| 256 hosts at real speed, in trains of 8 packets | | 1.07, 1.06, 1.10 |
 | 64 slowed hosts | 1.14, 1.18, 1.32 | 1.10, 1.13, 1.17 |
-| **256 slowed hosts, with one frame a pair** | 1.19, 1.13, 1.26 | **1.12, 1.42, 1.78** |
-| Experts beside sums at two sites, healthy | 1.49, 1.55, 1.81 | 1.31, 1.18, 1.23 |
+| **256 slowed hosts, with one frame a pair** | 1.19, 1.13, 1.26 | **1.30, 1.38, 1.58** |
+| Experts beside sums at two sites, healthy | 1.49, 1.55, 1.81 | 1.28, 1.18, 1.23 |
 | Two sites 5 ms apart, healthy | 1.47, 1.23, 1.23 | 1.46, 1.20, 1.21 |
+| Two sites 20 ms apart, healthy | 3.55, 2.13, 2.64 | 1.85, 1.82, 1.82 |
 
-TCP's figures are from 0.6.0, with other numbers of steps, but for the 64 slowed hosts. The last two rows ran earlier still. Datagrams lose where a pair has one frame a step and a link is slow.
-Neither 512 hosts nor two sites 20 ms apart were run.
+TCP's figures are from 0.6.0, with other numbers of steps, but for the 64 slowed hosts. Those hosts, and the sites 5 ms apart, ran before the last changes. Datagrams lose where a pair has one frame a step and a link is slow.
+The worst step of `pods-40ms` has its data by 1.25, and then waits for its commit.
 
 ## Left to try
 
