@@ -124,7 +124,7 @@ def rebuild_pump(patch, right, wrong, name="frames.c"):
     patch.setattr(pump, "native", rebuilt(library, name, right, wrong))
 
 
-REPEAT = "if ((uint32_t)row->length != header->length || task->stage != WAITING) return;"
+REPEAT = "if ((uint32_t)row->length != header->length || task->stage != WAITING) return false;"
 
 
 def count_repeats(patch):
