@@ -83,6 +83,7 @@ Fans and their weights, races and pings, the redialling of lanes, the choice bet
 |---|---|---|
 | 64 hosts at real speed | 1.07, 1.07, 1.15 | 1.04, 1.04, 1.04 |
 | 256 hosts at real speed, in trains of 8 packets | | 1.07, 1.06, 1.10 |
+| 512 hosts, likewise | | 1.05, 1.06, 1.08 |
 | 64 slowed hosts | 1.14, 1.18, 1.32 | 1.10, 1.13, 1.17 |
 | **256 slowed hosts, with one frame a pair** | 1.19, 1.13, 1.26 | **1.30, 1.38, 1.58** |
 | Experts beside sums at two sites, healthy | 1.49, 1.55, 1.81 | 1.28, 1.18, 1.23 |
