@@ -17,7 +17,7 @@ from tests.simulation.history import (
     run_workload,
     versions,
 )
-from tests.simulation.job import Violation
+from tests.simulation.job import Violation, require
 from tests.simulation.luck import with_any_luck
 from tests.simulation.planting import rebuilt
 from timeweave.protocol.agree.commit import member, root, shortcut, votes
@@ -45,9 +45,12 @@ def test_a_history_that_once_broke_a_promise(seed):
     assert run_history(seed) != OUTLASTED
 
 
-@pytest.mark.parametrize("seed", [2007, 2041])
+STORMED = still_open("frames get through too seldom", f"^{OUTLASTED}$")
+
+
+@pytest.mark.parametrize("seed", [2007, pytest.param(2041, marks=STORMED)])
 def test_a_history_with_gateways_that_once_broke_a_promise(seed):
-    assert run_history(seed, gateways=True) != OUTLASTED
+    require(run_history(seed, gateways=True) != OUTLASTED, OUTLASTED)
 
 
 def test_no_history_with_datagrams_breaks_a_promise():
