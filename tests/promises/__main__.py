@@ -78,6 +78,7 @@ def main() -> None:
 @click.option("--full-hosts", type=click.IntRange(0), default=0, help="So many have eight ranks.")
 @click.option("--spare", is_flag=True, help="Jobs under `run` are sharded, and have a spare.")
 @click.option("--packing", is_flag=True, help="Larger calls, of floats that pack among noise.")
+@click.option("--short", is_flag=True, help="Only short calls, which block. Use --slowdown 5.")
 @click.option(
     "--silence-s",
     type=click.FloatRange(0.25, record.SILENCE_S),

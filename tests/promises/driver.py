@@ -75,6 +75,7 @@ class Settings:
     tls: bool = False
     full_hosts: int = 0  # so many have eight ranks
     packing: bool = False
+    short: bool = False
     spare: bool = False
     silence_s: float = record.SILENCE_S
     timeout_s: float = record.TIMEOUT_S
@@ -355,6 +356,7 @@ class Driver:
                 "SUBGROUPS": "1" * self._settings.subgroups,
                 "SHARDED": "1" * job.spares,
                 "PACKING": "1" * self._settings.packing,
+                "SHORT": "1" * self._settings.short,
                 **({"TIMEWEAVE_SILENCE_S": str(silence_s)} if silence_s < record.SILENCE_S else {}),
                 **(
                     {"TIMEWEAVE_TIMEOUT_S": str(timeout_s)} if timeout_s != record.TIMEOUT_S else {}

@@ -8,8 +8,9 @@ import zlib
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import xxhash
@@ -19,6 +20,7 @@ from tests.promises import record, workload
 from tests.promises.workload import Order
 
 CALLS_BEFORE_REFORM = 3  # of a group that has shrunk, so that it also reforms with no error
+SHORT_CALLS_A_PAUSE = 8  # on average. All ranks pause together, since a late one ends a lease
 
 
 @cache
@@ -101,6 +103,17 @@ class Flight:
 
     def got(self) -> list[int]:
         return digests(self.out, self.out_counts)
+
+
+class Blocking:
+    """Stands for `group.start`. Waiting for one of its calls makes the group's blocking call."""
+
+    def __init__(self, group: timeweave.Group) -> None:
+        self._group = group
+
+    def __getattr__(self, name: str) -> Callable:
+        method = getattr(self._group, name)
+        return lambda *given, **more: SimpleNamespace(wait=partial(method, *given, **more))
 
 
 class Rank:
@@ -211,13 +224,18 @@ class Rank:
         self._fly(group, orders)
         errors = [flight.error for flight in self._flights if flight.error]
         if not errors and not orders[0].head:
-            time.sleep(self._random.uniform(0, 0.05))
+            time.sleep(self._pause_s(orders[0]))
         if any(flight.hashes() != flight.ended_as for flight in self._flights):
             self.note(record.Overwritten)
         self._before = self._hashes()
         if errors:
             raise errors[0]
         return self._flights
+
+    def _pause_s(self, order: Order) -> float:
+        if workload.SHORT:
+            return 0.15 * (order.seed % SHORT_CALLS_A_PAUSE == 0)
+        return self._random.uniform(0, 0.05)
 
     def _until_in(self, join: Callable):
         """A rank that was left out asks for ever, and must never get in."""
@@ -336,17 +354,19 @@ class Rank:
         self._note_call(group, order.kind, sent, out is data, floats, *details)
         for earlier in self._flights if chained else ():  # its start waits for them
             earlier.pending.add_done_callback(earlier.note_done)
+        blocks = workload.SHORT and not (self._torch or os.environ["MESSAGES"])
+        start = Blocking(group) if blocks else group.start
         try:
             match order.kind:
                 case "varying":
                     counts = {"out_counts": out_counts, "in_counts": in_counts}
-                    flight.pending = group.start.all_to_all(out, data, **counts)
+                    flight.pending = start.all_to_all(out, data, **counts)
                 case "broadcast":
-                    flight.pending = group.start.broadcast(out, order.root(group.size))
+                    flight.pending = start.broadcast(out, order.root(group.size))
                 case "barrier":
-                    flight.pending = group.start.barrier()
+                    flight.pending = start.barrier()
                 case kind:
-                    flight.pending = getattr(group.start, kind.replace("-", "_"))(out, data)
+                    flight.pending = getattr(start, kind.replace("-", "_"))(out, data)
         except timeweave.CollectiveError as error:
             flight.error = error
         return flight

@@ -13,6 +13,7 @@ import numpy as np
 from tests.promises import record
 
 PACKS = bool(os.environ.get("PACKING"))
+SHORT = bool(os.environ.get("SHORT"))  # a few shapes, one call at a time, so that agents lease
 BLOCK_BYTES = 8 * (8209 if PACKS else 2039)  # short calls are never packed
 BRIEF_BLOCK_BYTES = 8 * 61  # its frames are small enough to share packets, and its steps to overlap
 LONG_BLOCK_BYTES = int(os.environ.get("LONG_BLOCK_BYTES") or 0)  # of calls that take seconds
@@ -88,7 +89,8 @@ def batches(key: list[int]) -> Iterator[list[Order]]:
     indexes = itertools.count()
     for batch in _drawn(key, indexes):
         again = [o for o in batch if o.kind in REDUCTIONS and o.index >= len(OPENING)]
-        yield batch + [replace(order, index=next(indexes), floats=True) for order in again]
+        batch += [replace(order, index=next(indexes), floats=True) for order in again]
+        yield from ([order] for order in batch) if SHORT else [batch]
 
 
 def _drawn(key: list[int], indexes: Iterator[int]) -> Iterator[list[Order]]:
@@ -109,7 +111,7 @@ def _drawn(key: list[int], indexes: Iterator[int]) -> Iterator[list[Order]]:
             kind = LONG_KINDS[shared.integers(len(LONG_KINDS))]
             yield [order(kind, LONG_BLOCK_BYTES)]
             yield several(3, BLOCK_BYTES)
-    if shared.random() < 1 / 3:
+    if SHORT or shared.random() < 1 / 3:
         yield [order(kind, BRIEF_BLOCK_BYTES) for kind in opening]
         while True:
             yield several(MOST_IN_FLIGHT, BRIEF_BLOCK_BYTES)
