@@ -7,7 +7,7 @@ import pytest
 
 from tests.pump.rig import Host, Rig, lane_to, noise, stream
 from timeweave.errors import TimeweaveError
-from timeweave.pump.tables import RECEIVE, SEND
+from timeweave.pump.tables import RECEIVE, SEND, Flags
 
 SIZE, FRAME_BYTES, PORTS, HEAD_BYTES = 1 << 20, 100_000, 16, 48
 PIECE_NUMBER = slice(36, 38)  # in a head
@@ -105,6 +105,43 @@ def test_source_ports_that_lose_everything_are_left(rig):
         finish()
         sending.stop(True), receiving.stop(True)
     assert near.payload_bytes < 1.15 * SIZE  # even shares would take twice the size
+
+
+def short_step(rig, path, number, turns, flags=0):
+    """Whether all has come and been acknowledged within so many turns."""
+    (near, far, _), shape = rig.hosts, (8 * 4096, 4096)
+    data, out = noise(shape[0], number), np.zeros(shape[0], np.uint8)
+    sending = near.start(stream(SEND, 1, *shape), [data], [path], number, flags=flags)
+    receiving = far.start(stream(RECEIVE, 0, *shape), [out], [], number)
+    for _ in range(turns):
+        rig.turn()
+    is_done = not sending.progress().unacknowledged
+    sending.stop(True), receiving.stop(True)
+    return is_done and (out == data).all()
+
+
+@pytest.mark.parametrize("flags", [0, Flags.TINY | Flags.URGENT], ids=["paced", "tiny"])
+def test_frames_find_the_one_port_in_eight_that_works_and_keep_to_it(rig, flags):
+    near = rig.hosts[0]
+    near.carry, path = (lambda burst: [burst.data] * (burst.port % 8 == 7)), near.path(1)
+    assert short_step(rig, path, 0, 60, flags)
+    assert short_step(rig, path, 1, 8, flags)
+
+
+def test_frames_leave_the_ports_that_die_under_them(rig):
+    near = rig.hosts[0]
+    assert short_step(rig, path := near.path(1), 0, 10, Flags.URGENT)
+    dead = {burst.port for burst in near.sent}
+    near.carry = lambda burst: [burst.data] * (burst.port not in dead)
+    assert short_step(rig, path, 1, 60, Flags.URGENT)
+
+
+def test_a_host_is_reached_at_once_after_30_s_of_silence(rig):
+    near = rig.hosts[0]
+    near.carry = lambda burst: []
+    assert not short_step(rig, path := near.path(1), 0, 6000)
+    near.carry = lambda burst: [burst.data]
+    assert short_step(rig, path, 1, 60)
 
 
 def test_a_silent_host_gets_only_scouts_and_then_all_of_its_frames(rig):
