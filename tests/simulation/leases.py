@@ -214,14 +214,21 @@ def run_history(seed: int, tally: Counter | None = None, **_: object) -> str:
         host.interference = random.choice([0, 0, 0.05, 0.3])
     kinds = random.sample(history.HARMLESS, random.choice([1, 2, 3]))
     due, state = {kind: random.randrange(STEPS) for kind in kinds}, history.calm_state(other)
-    # These come together, since the 30 s count from the first, and a short freeze is survived.
     kinds += (fatal := random.sample(history.FATAL, random.choice([0, 1, 1, 2])))
-    due |= dict.fromkeys(fatal, random.randrange(STEPS))
+    due |= {kind: random.randrange(STEPS) for kind in fatal}
+
+    def inject(kind: str) -> None:
+        """A freeze that is over, and has failed nobody, does not begin the next fault's 30 s."""
+        is_over = state["frozen"] and not any(client.host.is_paused for client in state["frozen"])
+        if kind in history.FATAL and is_over and not any(each.failure for each in job.clients):
+            state["frozen"].clear()
+            del state["fatal_s"]
+        history.inject(job, kind, random, state)
 
     def inject_faults(number: int) -> None:
         for kind in (kind for kind in kinds if due[kind] == number):
             at_s = network.now + random.uniform(0, skew_s + 1e-4)
-            network.at(at_s, partial(history.inject, job, kind, random, state))
+            network.at(at_s, partial(inject, kind))
 
     job.on_step = inject_faults
     hosts = [(host, host.node) for host in job.hosts]

@@ -293,6 +293,10 @@ class Host:
         self._frozen = False
         self.pump.close()
 
+    @property
+    def is_paused(self) -> bool:
+        return self._backlog is not None
+
     def pause(self, for_good: bool = False) -> None:
         self._backlog, self._frozen = self._backlog or [], self._frozen or for_good
         self.has_paused = True
