@@ -77,6 +77,7 @@ def main() -> None:
 @click.option("--tls", is_flag=True, help="The controllers speak TLS.")
 @click.option("--full-hosts", type=click.IntRange(0), default=0, help="So many have eight ranks.")
 @click.option("--spare", is_flag=True, help="Jobs under `run` are sharded, and have a spare.")
+@click.option("--sick", is_flag=True, help="With --spare, hosts stay slow until ranks move.")
 @click.option("--packing", is_flag=True, help="Larger calls, of floats that pack among noise.")
 @click.option("--short", is_flag=True, help="Only short calls, which block. Use --slowdown 5.")
 @click.option(

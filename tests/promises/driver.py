@@ -77,6 +77,7 @@ class Settings:
     packing: bool = False
     short: bool = False
     spare: bool = False
+    sick: bool = False
     silence_s: float = record.SILENCE_S
     timeout_s: float = record.TIMEOUT_S
     long_s: float = 0.0  # if given, a job's calls take so long, and links crawl
@@ -293,6 +294,10 @@ class Driver:
         given = self._settings
         if given.long_s:
             deck, gaps_s = episodes.DEADLINE_DECK, (0.1, 1.5, 8, 20)
+            topology = self._bed.topology
+            return Episodes(topology, given.seed, given.brief_s, deck, given.controllers, gaps_s)
+        if given.sick:  # a second fault falls before the move, or in it
+            deck, gaps_s = episodes.SICK_DECK, (8, 20)
             topology = self._bed.topology
             return Episodes(topology, given.seed, given.brief_s, deck, given.controllers, gaps_s)
         decks = (

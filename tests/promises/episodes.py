@@ -150,6 +150,18 @@ SPARE_DECK = (
     "kill links links",
 )
 
+# The same, with hosts that stay slow for long enough that their ranks move to the spare.
+SICK_DECK = (
+    "sicken",
+    "sicken pause",
+    "sicken controller",
+    "kill",
+    "sicken restart",
+    "sicken kill",
+    "sicken blip links",
+    "sicken reboot",
+)
+
 # Whole switches and racks are lost, and cables flap or drop packets.
 FABRIC_DECK = (
     "switch links",
@@ -513,6 +525,11 @@ class Episodes:
 
     def _crawl(self) -> list[Blow]:
         return self._crawling("slow-host", host=self._victim())
+
+    def _sicken(self) -> list[Blow]:
+        """It is too fast to count as a crawl, so it excuses no failure."""
+        factor = self._random.uniform(0.1, 0.15)
+        return [Blow(Fault("slow-host", host=self._victim(), factor=factor), 0, 35.0)]
 
     def _crawl_cable(self) -> list[Blow]:
         host = self._victim()
