@@ -37,7 +37,7 @@ def main() -> None:
 
 @main.command()
 @click.argument("folder", type=click.Path(file_okay=False, path_type=Path))
-@click.option("--hosts", type=click.IntRange(8), default=driver.Settings.hosts)
+@click.option("--hosts", type=click.IntRange(4), default=driver.Settings.hosts)
 @click.option("--faults", type=click.IntRange(1), default=driver.Settings.faults, help="At least.")
 @click.option("--limit-s", default=driver.Settings.limit_s, help="Begin no episode after this.")
 @click.option("--seed", type=click.IntRange(0), default=driver.Settings.seed)
@@ -79,7 +79,7 @@ def main() -> None:
 @click.option("--spare", is_flag=True, help="Jobs under `run` are sharded, and have a spare.")
 @click.option("--sick", is_flag=True, help="With --spare, hosts stay slow until ranks move.")
 @click.option("--packing", is_flag=True, help="Larger calls, of floats that pack among noise.")
-@click.option("--short", is_flag=True, help="Only short calls, which block. Use --slowdown 5.")
+@click.option("--short", is_flag=True, help="Only short calls, which block. Best on 4 hosts.")
 @click.option(
     "--silence-s",
     type=click.FloatRange(0.25, record.SILENCE_S),
@@ -101,6 +101,8 @@ def main() -> None:
 @click.option("--relay-buffer-bytes", type=int, default=driver.Settings.relay_buffer_bytes)
 def run(folder: Path, **settings) -> None:
     """Write a record to FOLDER, and check it."""
+    if settings["hosts"] < 8 and not settings["short"]:
+        raise click.UsageError("only the faults of --short leave enough of fewer than 8 hosts")
     driver.run(driver.Settings(**settings), folder)
     _judge([folder])
 

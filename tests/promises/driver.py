@@ -39,6 +39,7 @@ FULL_RANKS = 8
 STEPS_A_FAULT = 4  # of `run`. A job that gets ahead of this makes its steps longer
 SPARE_STEPS = 40  # more than it can get ahead
 LARGE_SPARE_STEPS = 20  # the same, where a call takes seconds
+SHORT_STEPS = 200  # between two episodes, since agents lease only shapes that have been repeated
 INTRUDING_S = 4.0  # in which a launch reforms, and would admit a process that waits
 SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "stop": signal.SIGTERM}
 SUPERVISOR = "sh", "-c", 'while :; do "$@"; sleep 0.5; export TIMEWEAVE_RESTARTED=1; done', "sh"
@@ -242,7 +243,7 @@ class Driver:
                 injected += len(blows)
                 self._set_due(self._steps_a_fault * min(injected, self._settings.faults))
                 self._episode(blows)
-                settled = self._settle(1)
+                settled = self._settle(SHORT_STEPS if self._settings.short else 1)
             if settled:
                 self._end()
         finally:
@@ -301,6 +302,7 @@ class Driver:
             topology = self._bed.topology
             return Episodes(topology, given.seed, given.brief_s, deck, given.controllers, gaps_s)
         decks = (
+            (given.short, episodes.SHORT_DECK),
             (given.spare and given.fabric, episodes.SPARE_RACK_DECK),
             (given.spare, episodes.SPARE_DECK),
             (given.large, episodes.LARGE_DECK),

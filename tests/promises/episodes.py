@@ -162,6 +162,24 @@ SICK_DECK = (
     "sicken reboot",
 )
 
+# For as few as four hosts, whose steps are then quick enough to run in C.
+SHORT_DECK = (
+    "kill",
+    "pause",
+    "restart",
+    "kill-agent",
+    "blip",
+    "pause-agent links",
+    "kill-process",
+    "freeze-agent",
+    "switch",
+    "slow-restart",
+    "pause-process controller",
+    "lossy",
+    "reboot",
+    "flap restart",
+)
+
 # Whole switches and racks are lost, and cables flap or drop packets.
 FABRIC_DECK = (
     "switch links",

@@ -20,7 +20,7 @@ from tests.promises import record, workload
 from tests.promises.workload import Order
 
 CALLS_BEFORE_REFORM = 3  # of a group that has shrunk, so that it also reforms with no error
-SHORT_CALLS_A_PAUSE = 8  # on average. All ranks pause together, since a late one ends a lease
+SHORT_CALLS_A_PAUSE = 40  # on average. All ranks pause together, since a late one ends a lease
 
 
 @cache

@@ -23,6 +23,7 @@ OPENING = KINDS[:4]  # after these, no call is of a new kind, so none needs a co
 REDUCTIONS = ("reduce-scatter", "all-reduce")
 LONG_KINDS = ("all-to-all", "all-to-all", "varying", "all-reduce")
 MOST_IN_FLIGHT = 8
+SHORT_REPEATS = 60  # calls of one kind in a row, since each new version makes agents learn it anew
 
 
 @dataclass(frozen=True)
@@ -111,7 +112,12 @@ def _drawn(key: list[int], indexes: Iterator[int]) -> Iterator[list[Order]]:
             kind = LONG_KINDS[shared.integers(len(LONG_KINDS))]
             yield [order(kind, LONG_BLOCK_BYTES)]
             yield several(3, BLOCK_BYTES)
-    if SHORT or shared.random() < 1 / 3:
+    if SHORT:
+        yield [order(kind, BRIEF_BLOCK_BYTES) for kind in opening]
+        while True:
+            kind = KINDS[shared.integers(len(KINDS))]
+            yield [order(kind, BRIEF_BLOCK_BYTES) for _ in range(SHORT_REPEATS)]
+    if shared.random() < 1 / 3:
         yield [order(kind, BRIEF_BLOCK_BYTES) for kind in opening]
         while True:
             yield several(MOST_IN_FLIGHT, BRIEF_BLOCK_BYTES)
