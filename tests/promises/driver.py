@@ -22,6 +22,7 @@ from tests.promises import episodes, record
 from tests.promises.elastic import DUE_FILE, HOLD_FILE
 from tests.promises.episodes import LOCAL_HOST, LOCAL_RANKS, Blow, Episodes, ProcessFault, RankFault
 from tests.promises.publisher import Publisher
+from tests.promises.rank import SICK_SUFFIX
 from tests.promises.workload import OPENING
 from tests.waiting import eventually
 from timeweave.errors import InputError
@@ -222,6 +223,7 @@ class Driver:
             self._jobs += [Job(f"every{n}", hosts[::n], part_of="siblings") for n in (1, 2)]
         self._log = (folder / "ranks.log").open("w")
         self._versions: set[str] = set()
+        self._sick_files: dict[int, Path] = {}  # by the number of the fault
         self._undo_at: dict[int, float] = {}
         self._remedies: dict[int, Callable[[], object]] = {}  # of its own faults, numbered below 0
 
@@ -431,6 +433,10 @@ class Driver:
                 if not tries_left:
                     raise
                 time.sleep(0.2)
+        if self._settings.sick and blow.lasts_s == episodes.SICK_S:
+            # Short steps lose too little to slow ports for a move to pay.
+            self._sick_files[number] = self._folder / f"{blow.fault.host}{SICK_SUFFIX}"
+            self._sick_files[number].touch()
         self._write(
             record.Injected(number, msgspec.to_builtins(blow.fault), [*blow.victims], at=at)
         )
@@ -475,6 +481,8 @@ class Driver:
             self._remedies[number]()
         else:
             self._bed.undo(number)
+        if file := self._sick_files.pop(number, None):
+            file.unlink()
         self._write(record.Undone(number))
 
     def _settle(self, steps: int) -> bool:

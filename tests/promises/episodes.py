@@ -151,6 +151,7 @@ SPARE_DECK = (
 )
 
 # The same, with hosts that stay slow for long enough that their ranks move to the spare.
+SICK_S = 25.0
 SICK_DECK = (
     "sicken",
     "sicken pause",
@@ -547,7 +548,7 @@ class Episodes:
     def _sicken(self) -> list[Blow]:
         """It is too fast to count as a crawl, so it excuses no failure."""
         factor = self._random.uniform(0.1, 0.15)
-        return [Blow(Fault("slow-host", host=self._victim(), factor=factor), 0, 35.0)]
+        return [Blow(Fault("slow-host", host=self._victim(), factor=factor), 0, SICK_S)]
 
     def _crawl_cable(self) -> list[Blow]:
         host = self._victim()

@@ -20,6 +20,7 @@ from tests.promises import record, workload
 from tests.promises.workload import Order
 
 CALLS_BEFORE_REFORM = 3  # of a group that has shrunk, so that it also reforms with no error
+SICK_SUFFIX, SICK_PAUSE_S = ".sick", 0.6  # while a host has such a file, its ranks call late
 SHORT_CALLS_A_PAUSE = 40  # on average. All ranks pause together, since a late one ends a lease
 
 
@@ -119,6 +120,7 @@ class Blocking:
 class Rank:
     def __init__(self, folder: Path, name: str, seed: int, torch: bool) -> None:
         self._name, self._seed, self._torch = name, seed, torch
+        self._sick_file = folder / f"{os.environ['TIMEWEAVE_HOST']}{SICK_SUFFIX}"
         self._id = int(os.environ["TIMEWEAVE_RANKS"])
         self._full_size = int(os.environ["TIMEWEAVE_SIZE"])
         self._write = record.Writer(folder, f"{name}-{self._id}-{os.getpid()}")
@@ -233,6 +235,8 @@ class Rank:
         return self._flights
 
     def _pause_s(self, order: Order) -> float:
+        if self._sick_file.exists():
+            return SICK_PAUSE_S
         if workload.SHORT:
             return 0.15 * (order.seed % SHORT_CALLS_A_PAUSE == 0)
         return self._random.uniform(0, 0.05)
