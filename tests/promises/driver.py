@@ -345,9 +345,8 @@ class Driver:
         limits = silence_s, job.spares, timeout_s, long_s
         self._write(record.Launched(job.group, job.ranks - job.spares, hosts, *limits))
         arguments = [str(self._folder), job.group, str(self._settings.seed), job.program]
-        supervisor = (
-            SUPERVISOR if (self._settings.processes or long_s) and job.program == "run" else ()
-        )
+        kills_processes = self._settings.processes or self._settings.short or long_s
+        supervisor = SUPERVISOR if kills_processes and job.program == "run" else ()
         job.launch = self._bed.launch(
             [*supervisor, sys.executable, "-m", "tests.promises.programs", *arguments],
             job=job.part_of or job.name,
