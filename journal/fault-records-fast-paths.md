@@ -91,6 +91,9 @@ No record covers these:
 
 Every change to an existing test from 86ca5ad3 to a6bcdae6 was read. No limit of the three main promises was eased, and no test became an expected failure that had not been one.
 
+After that, 7f3dde35 and 01643e7b marked three tests that used to pass as expected failures. Their limits and seeds are the same, but the system was not fixed.
+One is a fault test: in the history with gateways of seed 2041, a storm now outlasts a call. The others pass a limit on time by about 2% at most: `siblings-32`, and a job that has a spine's links to itself.
+
 | Change | Judgement |
 |---|---|
 | The tests of fans were deleted | Weaker: one way in eight that works, ways that die under frames, and 30 s of silence had no equal. They are now in `test_datagrams.py` with the old limits, and pass |
