@@ -45,8 +45,19 @@ The first host that finds one, or begins a step, reports at once, and the coordi
 | Before | 39 | 1.047 | 1.013; 1.036; 1.096 |
 | After | 11 | 1.043 | 1.014; 1.039; 1.052 |
 
-On 256 simulated hosts a sound step has 5 to 7 reports for 16, and a usual host's Python takes 7 to 8 ms for 12. The cores that 256 real agents keep busy were not measured again.
-Python was under half of those 15, so this alone cannot reach the target of 9.
+On 256 simulated hosts a sound step has 5 to 7 reports for 16, and a usual host's Python takes 7 to 8 ms for 12. Python was under half of the 15 cores that real agents kept busy, so this alone cannot reach the target of 9.
 
 An alarm at 1.5 times the mean of the longest trips rang in most rounds, since a full link's queue is meant to grow. It now allows for that.
 On static routes a job needs 48 hosts for quiet rounds, and has none while deals change, as they may throughout a step with uneven counts.
+
+### On 256 real agents
+
+`timeweave bench examples/larchmont --size 1MiB --steps 5`, with static routes, on a quiet machine of 32 cores. The two commits took turns. All bytes were exact.
+
+| Commit | Median | Worst | Agents' core-seconds a step | The machine's |
+|---|---|---|---|---|
+| 0.6.0 | 1.069, 1.070, 1.057 | 1.087, 1.089, 1.071 | 36.7, 36.4, 30.1 | 62.5, 62.9, 53.0 |
+| 3de19ce6 | **1.100**, 1.057, 1.055 | **1.137, 1.214**, 1.056 | 33.9, 29.9, 27.0 | 58.1, 52.3, 49.0 |
+
+Agents use about a tenth less, and the machine still keeps 15 to 17 cores busy. But four of fifteen steps took over 1.09, and none did in 0.6.0.
+That commit has many other changes, so the cause is not known. Quiet rounds are the first suspect: advice that is wrong now lasts up to six times as long. Try the same runs without them.

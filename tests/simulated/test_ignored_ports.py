@@ -31,7 +31,7 @@ def healthy_share(seed):
     faults, shares = switches.slow_uplink(TOPOLOGY, STRUCK), []
     scene = Scene(job, STRUCK + 7, faults, slowdown=1000, gap_s=0.05, ignores_ports=True, seed=seed)
     assert simulate(scene, lambda s, it: shares.append(s.time_s / least_blind_s(it.network))).ok
-    assert median(shares[-3:]) < 0.9, f"seed {seed}"
+    require(median(shares[-3:]) < 0.9, f"seed {seed} was too slow beside the slow uplink")
     return median(shares[STRUCK - 3 : STRUCK])
 
 
@@ -40,7 +40,7 @@ def test_steps_are_sooner_than_a_blind_senders_under_most_hashes(seed):
     assert healthy_share(seed) < 1
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="some hashes' healthy steps are no sooner")
+@pytest.mark.xfail(strict=True, raises=Violation, reason="some hashes' steps are no sooner")
 def test_steps_are_sooner_than_any_blind_sender_could_be():
     require(all(healthy_share(seed) < 1 for seed in range(6, 30)), "healthy steps were no sooner")
 
