@@ -70,3 +70,8 @@ Now a test that outlives its timeout by a minute ends its part with every thread
 pytest keeps the half of a skipped module that ran, so a later file that imported from it got an `ImportError` and no skip. `tests/conftest.py` now forgets such a module.
 CI copies `.venv` before it installs PyTorch. With that copy it imports every file of tests, and runs those with `torch` in their path or name.
 A second whole run would also catch a test that needs PyTorch and does not say so, but it would double the time.
+
+## With datagrams and leases
+
+`.ci/run` took 1,350 s at 3de19ce6, of which 238 s set up beside other work. That is over the aim of 20 minutes. The simulations took 1,060 s on their half of the cores, the cluster tests 863 s,
+and the longest history 480 s, which is near pytest's limit of 600. It takes 346 s on a free core, mostly in seed 2486. Untried: let the simulations have every core once the cluster tests have ended.

@@ -167,7 +167,8 @@ def test_a_failure_between_two_steps_is_told_to_every_rank(bed, monkeypatch):
         x = groups[1].empty(X.shape, X.dtype)
         monkeypatch.setattr(groups[1]._tokens._leases, "take", no_memory)
         errors = everywhere(lambda g: g.start.dispatch(x, IDS, num_experts=6).wait(), groups)
-        assert all(re.search(r"rank 1 .*dispatch: MemoryError", str(each)) for each in errors)
+        for error in map(str, errors):
+            assert re.search(r"rank 1 .*dispatch: MemoryError", error)
 
 
 @pytest.fixture
