@@ -57,6 +57,20 @@ def test_the_other_collectives(tmp_path, collective, dtype):
     assert report["ratio"]["p50"] > 1
 
 
+def test_a_sweep_of_an_all_reduce_has_a_line_for_each_size(tmp_path):
+    write(whole_cluster(TOPOLOGY, "all-to-all", 64 << 10), tmp_path)
+    flags = "--size", "1000..64KiB", "--step-factor", 50, "--collective", "all-reduce"
+    peers = "--baseline", "gloo", "--baseline-steps", 1
+    done = timeweave("bench", tmp_path, "--json", "--steps", 2, *flags, *peers)
+    assert done.returncode == 0, done.stdout + done.stderr
+    reports = [json.loads(line) for line in done.stdout.splitlines()]
+    assert [(each["size"], each["count"]) for each in reports] == [(896, 224), (49920, 12480)]
+    for report in reports:
+        assert (report["collective"], report["wrong_bytes"]) == ("all-reduce", 0)
+        assert {step["checked_bytes"] for step in report["steps"]} == {32 * report["size"]}
+        assert report["busbw_gb_per_s"] == pytest.approx(report["algbw_gb_per_s"] * 2 * 31 / 32)
+
+
 def test_several_groups_run_at_once_against_their_joint_bound(tmp_path):
     groups = [
         {"collective": "all-to-all", "stride": 2, "size": "1MiB", "skew": 0.6, "token_bytes": 256},

@@ -1,5 +1,6 @@
 """The benchmark's check passes a right result and catches each kind of wrong one."""
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -104,3 +105,16 @@ def test_neither_random_terms_nor_their_sums_nor_random_tokens_pack(dtype):
     sums = np.cumsum(blocks, axis=0, dtype=np.float32)
     for frame in blocks[0], *sums[[0, 1, 7, 31]], tokens.x[0], tokens.results()[0]:
         assert not any(Packer().encode(kind, frame.tobytes()) for kind in Kind)
+
+
+def test_an_all_reduce_is_checked_in_every_block(tmp_path):
+    halves = Traffic.of(workload("reduce-scatter", 40), False, tmp_path)
+    traffic = msgspec.structs.replace(halves, all_reduce=True)
+    payloads = [Payload(traffic, [rank], range(6)) for rank in range(6)]
+    for payload in payloads:
+        payload.prepare(0, 1)
+    payload = payloads[2]
+    payload.outs[0][:] = np.sum([each.datas[0] for each in payloads], axis=0)
+    assert payload.wrong_bytes() == 0
+    payload.outs[0].view(np.uint8)[::40] ^= 1
+    assert payload.wrong_bytes() == 6

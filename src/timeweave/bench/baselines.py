@@ -25,6 +25,7 @@ MPI_ALGORITHMS = {
     "all-to-all": {"default": 0, "linear": 1, "pairwise": 2, "windowed": 4},
     "all-gather": {"default": 0, "ring": 4, "neighbour": 5},
     "reduce-scatter": {"default": 0, "halving": 2, "ring": 3},
+    "all-reduce": {"default": 0, "ring": 4, "halving": 6},
 }
 # Its windowed all-to-all holds nothing back unless sends wait for their receivers.
 MPI_WINDOW = {
@@ -36,17 +37,18 @@ MPI_COLLECTIVES = {
     "all-to-all": ("alltoall", "alltoallv"),
     "all-gather": ("allgather",),
     "reduce-scatter": ("reduce_scatter",),
+    "all-reduce": ("allreduce",),
 }
 
 
-def variants(name: str, workload: Workload) -> list[str]:
+def variants(name: str, workload: Workload, collective: str) -> list[str]:
     """The settings of a baseline, of which the fastest stands for it. Empty if it has none."""
     if name in WINDOWED:
         return [f"{name}-{round_trips}" for round_trips in WINDOWS]
     if name != "mpi":
         return []
     uneven = workload.matrix is not None or workload.experts or len(set(workload.ranks)) > 1
-    algorithms = MPI_ALGORITHMS[workload.collective]
+    algorithms = MPI_ALGORITHMS[collective]
     return [f"mpi-{each}" for each in algorithms if not (uneven and each == "windowed")]
 
 
@@ -84,10 +86,10 @@ def why_not(name: str, workload: Workload, shaped: bool, dtype: str = "") -> str
 
 
 def mpirun_command(
-    algorithm: str, workload: Workload, pids: Sequence[int], shaped: bool, folder: Path
+    algorithm: str, collective: str, pids: Sequence[int], shaped: bool, folder: Path
 ) -> list[str]:
     """`pids` are processes inside the job's hosts, whose namespaces Open MPI's daemons enter."""
-    number = MPI_ALGORITHMS[workload.collective][algorithm]
+    number = MPI_ALGORITHMS[collective][algorithm]
     settings: dict[str, object] = {
         "pml": "ob1",
         "btl": "tcp,self",
@@ -95,8 +97,8 @@ def mpirun_command(
         "mpi_yield_when_idle": 1,
         "coll_tuned_use_dynamic_rules": 1,
     }
-    for collective in MPI_COLLECTIVES[workload.collective]:
-        settings[f"coll_tuned_{collective}_algorithm"] = number
+    for name in MPI_COLLECTIVES[collective]:
+        settings[f"coll_tuned_{name}_algorithm"] = number
     if algorithm == "windowed":
         settings |= MPI_WINDOW
         del settings["coll_tuned_alltoallv_algorithm"]  # which has no such algorithm

@@ -75,7 +75,10 @@ class Bounds:
         ran = self._as_run(hosts, rate, step)
         if self._tokens:
             return self._tokens.of(with_tokens(ran, ran.hosts), self.workload.hosts, step)
-        return bound_s(check_workload(ran))
+        least_s = bound_s(check_workload(ran))
+        if self.traffic.all_reduce and ran.size:
+            least_s += bound_s(replace(ran, collective="all-gather", size=ran.size // self._width))
+        return least_s
 
     def _as_run(self, hosts: tuple[str, ...], rate: np.ndarray, step: int) -> Workload:
         size, matrix = self.workload.size, self.workload.matrix

@@ -75,6 +75,7 @@ class Traffic(msgspec.Struct, frozen=True):
     skew: Skew | None = None  # deals each rank's blocks afresh at every step
     tokens: Tokens | None = None  # in place of a block or a matrix
     payload: str = tensors.RANDOM
+    all_reduce: bool = False  # every rank gets all of the reduce-scatter's sums
 
     @classmethod
     def of(
@@ -195,7 +196,8 @@ class Payload:
         collective = self.traffic.collective
         if self.traffic.changes or not self.datas:
             self.sent, self.expected = self._counts(step)
-            received = self.expected[:, :1] if collective == "reduce-scatter" else self.expected
+            scatters = collective == "reduce-scatter" and not self.traffic.all_reduce
+            received = self.expected[:, :1] if scatters else self.expected
             self.datas = self._carve(0, self._blocks_sent.sum(axis=1))
             self.outs = self._carve(1, received.sum(axis=1))
         receivers = EVERYONE if collective == "all-gather" else self._members
@@ -213,7 +215,9 @@ class Payload:
         collective, wrong = self.traffic.collective, 0
         for rank, out, counts in zip(self._own, self.outs, self.expected, strict=True):
             if collective == "reduce-scatter":
-                wrong += self._wrong_sum_bytes(rank, out, counts)
+                owners = self._members if self.traffic.all_reduce else [rank]
+                for owner, sums in zip(owners, np.split(out, len(owners)), strict=True):
+                    wrong += self._wrong_sum_bytes(owner, sums, counts)
             else:
                 receiver = EVERYONE if collective == "all-gather" else rank
                 wrong += self._walk(COMPARE, out, self._pool, self._members, receiver, counts)

@@ -75,6 +75,7 @@ class Result(msgspec.Struct):
     payload: str = RANDOM
     wire_ratio: Summary | None = None
     summed_ratio: float | None = None
+    all_reduce: bool = False
 
     def mean(self, name: str) -> float:
         """Of one of the steps' figures, over those that were timed."""

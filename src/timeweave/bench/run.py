@@ -63,6 +63,11 @@ class Bench:
     on_attempt: Callable[[Attempt], None] = lambda attempt: None
     together: Callable[[], object] = lambda: None  # called just before each timed step
     payload: str = tensors.RANDOM
+    all_reduce: bool = False  # the workload's reduce-scatter is only the call's first half
+
+    @property
+    def collective(self) -> str:
+        return "all-reduce" if self.all_reduce else self.workload.collective
 
     @property
     def hosts(self) -> tuple[str, ...]:
@@ -114,7 +119,7 @@ def check_fits(bench: Bench) -> None:
         needed = sum(_buffer_bytes(call.workload) for call in bench.mix.calls)
     else:
         element_type(workload, bench.dtype)
-        needed = _buffer_bytes(workload)
+        needed = _buffer_bytes(workload) * (1 + bench.all_reduce)
     if workload.experts:
         require(not bench.dtype, "--dtype: the rows of a dispatch or a combine have their own")
     needed *= 1 + bench.plain_arrays
@@ -170,7 +175,7 @@ def run(bed: Testbed, bench: Bench, sender: str = "timeweave") -> Result:
     """Blocks until the steps are done and checked, and leaves the testbed as it found it."""
     if sender != "timeweave":
         bench = replace(bench, faults=[f for f in bench.faults if f.kind in RATE_FAULTS])
-    if variants := baselines.variants(sender, bench.workload):
+    if variants := baselines.variants(sender, bench.workload, bench.collective):
         tried = [run(bed, bench, variant) for variant in variants]
         # One that got a byte wrong comes first, so that a faster one cannot hide it.
         best = min(tried, key=lambda r: (r.wrong_bytes == 0, r.time_s.p50 if r.time_s else np.inf))
@@ -184,6 +189,7 @@ def run(bed: Testbed, bench: Bench, sender: str = "timeweave") -> Result:
         traffic = Traffic.of(
             bench.workload, bench.reshuffle, folder, "" if bench.mix else bench.dtype, bench.payload
         )
+        traffic = msgspec.structs.replace(traffic, all_reduce=bench.all_reduce)
         if bench.workload.experts:
             tokens = Tokens.of(bench.workload, bench.group_hosts, bench.combine)
             traffic = msgspec.structs.replace(traffic, tokens=tokens, reshuffle=True)
@@ -252,6 +258,7 @@ def run(bed: Testbed, bench: Bench, sender: str = "timeweave") -> Result:
         spec.timeout_s,
     )
     result.dtype, result.payload = bench.dtype or traffic.dtype_name, bench.payload
+    result.all_reduce = bench.all_reduce
     return result
 
 
@@ -296,7 +303,7 @@ def _start_ranks(
     if family == "mpi":
         pids = [pid for _, pid in sorted(launch(["sleep", "infinity"]).pids().items())]
         shaped = description.settings.shaped
-        mpirun = baselines.mpirun_command(algorithm, bench.workload, pids, shaped, folder)
+        mpirun = baselines.mpirun_command(algorithm, bench.collective, pids, shaped, folder)
         # Its ranks spin while they wait, and must not starve the processes that delay packets.
         return launch(["nice", "-n", "19", *mpirun, *command], bench.hosts[:1])
     if family == "weighted":

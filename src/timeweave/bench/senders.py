@@ -45,7 +45,8 @@ def bind(calls: Any, payload: Payload, reproducible: bool) -> Callable[[], Any]:
     if payload.traffic.collective == "all-gather":
         return partial(calls.all_gather, *buffers)
     if payload.traffic.collective == "reduce-scatter":
-        return partial(calls.reduce_scatter, *buffers, reproducible=reproducible)
+        call = calls.all_reduce if payload.traffic.all_reduce else calls.reduce_scatter
+        return partial(call, *buffers, reproducible=reproducible)
     counts = (payload.expected, payload.sent) if payload.traffic.has_counts else ()
     return partial(calls.all_to_all, *buffers, *counts)
 
@@ -60,6 +61,8 @@ def bind_torch(torch: Any, payload: Payload, **keywords: object) -> Callable[[],
     )
     if payload.traffic.collective == "all-gather":
         return partial(torch.distributed.all_gather_single, out, data, **keywords)
+    if payload.traffic.all_reduce:
+        return partial(torch.distributed.all_reduce, out.copy_(data), **keywords)
     if payload.traffic.collective == "reduce-scatter":
         return partial(torch.distributed.reduce_scatter_single, out, data, **keywords)
     splits = (payload.expected[0].tolist(), payload.sent[0].tolist())
@@ -190,6 +193,8 @@ class MpiSender(Baseline):
         block = int(payload.sent[0, 0])
         if traffic.collective == "all-gather":
             return self._function("Allgather", data, block, kind, out, block, kind, world)
+        if traffic.all_reduce:
+            return self._function("Allreduce", data, out, len(data), kind, self._sum, world)
         if traffic.collective == "reduce-scatter":
             counts = payload.sent[0].astype(np.int32)
             return self._function("Reduce_scatter", data, out, counts, kind, self._sum, world)

@@ -32,12 +32,12 @@ def nccl_columns(workload: Workload, result: Result) -> dict[str, Any]:
     algbw = size / result.time_s.mean / 1e9 if result.time_s else None
     return {
         "size": size,
-        "count": size // ranks // dtype.itemsize,
+        "count": size // (1 if result.all_reduce else ranks) // dtype.itemsize,
         "type": dtype.name,
         "redop": "sum" if workload.collective == "reduce-scatter" else "none",
         "time_us": result.time_s and result.time_s.mean * 1e6,
         "algbw_gb_per_s": algbw,
-        "busbw_gb_per_s": algbw and algbw * (ranks - 1) / ranks,
+        "busbw_gb_per_s": algbw and algbw * (1 + result.all_reduce) * (ranks - 1) / ranks,
     }
 
 
@@ -60,13 +60,17 @@ def align(rows: Sequence[Sequence[str]]) -> str:
 
 
 def tables(workload: Workload, results: Sequence[Result]) -> str:
-    """nccl-tests' columns, and then the spread of the steps against the bound."""
+    return sweep_tables([(workload, result) for result in results])
+
+
+def sweep_tables(runs: Sequence[tuple[Workload, Result]]) -> str:
+    """nccl-tests' columns, and then the spread of the steps against the bound, row for row."""
     first: list[Sequence[str]] = [HEADINGS[0], UNITS[0]]
-    for result in results:
+    for workload, result in runs:
         *plain, time_us, algbw, busbw = nccl_columns(workload, result).values()
         speeds = _number(time_us, ".0f"), _number(algbw, ".3g"), _number(busbw, ".3g")
         first.append((result.sender, *map(str, plain), *speeds, str(result.wrong_bytes)))
-    return f"{align(first)}\n\n{spread_table(results)}"
+    return f"{align(first)}\n\n{spread_table([result for _, result in runs])}"
 
 
 def spread_table(results: Sequence[Result]) -> str:
@@ -114,6 +118,19 @@ def notes(results: Sequence[Result]) -> list[str]:
         if result.stopped and result.stopped not in result.problems:
             lines.append(f"{result.sender}: stopped early: {result.stopped}")
         lines += [f"{result.sender}: PROBLEM: {problem}" for problem in result.problems]
+    return lines
+
+
+def sweep_notes(runs: Sequence[tuple[Workload, Result]]) -> list[str]:
+    """Only what a reader of the tables must not miss."""
+    lines = [f"checked {format_size(sum(result.checked_bytes for _, result in runs))}"]
+    for workload, result in runs:
+        name = f"{result.sender} at {nccl_columns(workload, result)['size']} B"
+        if any(step.fallback and not step.warm_up for step in result.steps):
+            lines.append(f"{name}: steps ran on a FALLBACK schedule")
+        if result.stopped and result.stopped not in result.problems:
+            lines.append(f"{name}: stopped early: {result.stopped}")
+        lines += [f"{name}: PROBLEM: {problem}" for problem in result.problems]
     return lines
 
 

@@ -14,11 +14,10 @@ from pathlib import Path
 import click
 import msgspec
 
-from timeweave.bench import table
+from timeweave.bench import sweep, table
 from timeweave.bench.baselines import BASELINES
 from timeweave.bench.demo import show_demo
-from timeweave.bench.mixes import scaled_mix, whole_job
-from timeweave.bench.payload import DTYPES, scaled
+from timeweave.bench.payload import DTYPES
 from timeweave.bench.run import Bench, check_fits, compare, controllers_needed
 from timeweave.bench.tensors import PAYLOADS, RANDOM, default_dtype
 from timeweave.bench.tokens import with_tokens
@@ -32,9 +31,7 @@ from timeweave.cli.testbed import (
     told_option,
 )
 from timeweave.model.documents import require
-from timeweave.model.mix import Mix
 from timeweave.model.topology import Topology
-from timeweave.model.units import parse_size
 from timeweave.model.workload_file import load_calls, load_run
 from timeweave.testbed import api
 
@@ -49,7 +46,21 @@ def _testbed_folder(kept: Path | None = None) -> Iterator[Path]:
 
 @click.command()
 @click.argument("workload_dir", type=PATH)
-@click.option("--size", help="One rank's larger buffer; a matrix is scaled to this mean row.")
+@click.option(
+    "--size",
+    help="One rank's larger buffer, or a range such as 4KiB..64MiB. "
+    "A matrix is scaled to this mean row.",
+)
+@click.option(
+    "--step-factor",
+    type=click.IntRange(2),
+    default=2,
+    show_default=True,
+    help="Each size of a range is so many times the last.",
+)
+@click.option(
+    "--collective", type=click.Choice(sweep.COLLECTIVES), help="[default: the workload's]"
+)
 @click.option(
     "--steps", type=click.IntRange(1), help=f"[default: the workload's, or {DEFAULT_STEPS}]"
 )
@@ -84,10 +95,12 @@ def _testbed_folder(kept: Path | None = None) -> Iterator[Path]:
 @mtu_option
 @told_option
 @click.option("--dir", "kept", type=FOLDER, help="Keep the logs here.")
-@click.option("--json", "as_json", is_flag=True, help="Print JSON, with every step.")
+@click.option("--json", "as_json", is_flag=True, help="Print a line of JSON for each size.")
 def bench(
     workload_dir: Path,
     size: str | None,
+    step_factor: int,
+    collective: str | None,
     steps: int | None,
     slowdown: float,
     warm_up: int,
@@ -112,15 +125,13 @@ def bench(
 
     Exits with 1 if a byte is wrong or a fault's `expect` is not met.
     """
-    loaded, mix = load_calls(workload_dir), None
-    if isinstance(loaded, Mix):
-        mix = scaled_mix(loaded, parse_size(size)) if size else loaded
-        workload = whole_job(mix)
-    else:
-        workload = scaled(loaded, parse_size(size)) if size else loaded
+    loaded = load_calls(workload_dir)
+    if collective:
+        loaded = sweep.with_collective(loaded, collective)
+    sized = sweep.at_sizes(loaded, size, step_factor)
+    workload = sized[0][0]
     stated = load_run(workload_dir, workload.topology)
-    if groups := stated.side_by_side:
-        workload = with_tokens(workload, list(chain(*groups)))
+    groups = stated.side_by_side
     last_fault = max((fault.until_step or fault.at_step for fault in stated.faults), default=0)
     for fault in stated.faults:
         require(
@@ -128,22 +139,28 @@ def bench(
             f"a fault at step {fault.at_step} comes after the last of {stated.steps} steps",
         )
     steps = steps or stated.steps or max(DEFAULT_STEPS, last_fault + 5)
-    job = Bench(
-        workload,
-        steps,
-        warm_up,
-        stated.reshuffle,
-        stated.faults,
-        plain_arrays,
-        reproducible,
-        dtype=dtype or ("" if workload.experts else default_dtype(payload)),
-        payload=payload,
-        mix=mix,
-        warm_up_s=warm_up_s,
-        combine=stated.combine,
-        group_hosts=len(groups[0]) if groups else 0,
-    )
-    check_fits(job)
+    jobs = [
+        Bench(
+            with_tokens(workload, list(chain(*groups))) if groups else workload,
+            steps,
+            warm_up,
+            stated.reshuffle,
+            stated.faults,
+            plain_arrays,
+            reproducible,
+            dtype=dtype or ("" if workload.experts else default_dtype(payload)),
+            payload=payload,
+            mix=mix,
+            warm_up_s=warm_up_s,
+            combine=stated.combine,
+            group_hosts=len(groups[0]) if groups else 0,
+            all_reduce=collective == "all-reduce",
+        )
+        for workload, mix in sized
+    ]
+    for job in jobs:
+        check_fits(job)
+    workload = job.workload
     say = partial(click.echo, err=True)
     skipped = {}
     names = list(BASELINES if "all" in baselines else dict.fromkeys(baselines))
@@ -155,7 +172,7 @@ def bench(
         say(f"{unplayed} of the workload's faults come after the last step, and will not happen.")
 
     links = "UNSHAPED links" if unshaped else f"slowdown {slowdown:g}"
-    call = f"{len(mix.calls)} groups" if mix else workload.collective
+    call = f"{len(job.mix.calls)} groups" if job.mix else job.collective
     if workload.experts:
         call = "combine" if job.combine else "dispatch"
     title = f"{call}, {len(workload.hosts)} hosts, {sum(workload.ranks)} ranks, {links}"
@@ -163,6 +180,7 @@ def bench(
         title += "; peers but plain emulate DeepEP's rule of one copy a host"
     say(f"Starting: {title}")
     count = int(controllers or controllers_needed(stated.faults))
+    found = []
     with (
         _testbed_folder(kept) as folder,
         api.up(
@@ -178,16 +196,13 @@ def bench(
             told=told,
         ) as bed,
     ):
-        others = {
-            name: replace(job, steps=min(steps, baseline_steps))
-            for name in names
-            if name not in skipped
-        }
-        results = compare(bed, job, others, say)
+        for job in jobs:
+            shorter = replace(job, steps=min(steps, baseline_steps))
+            others = {name: shorter for name in names if name not in skipped}
+            found.append((job.workload, compare(bed, job, others, say)))
 
-    ok = all(result.ok for result in results)
+    runs = [(workload, result) for workload, results in found for result in results]
     if as_json:
-        ours, *theirs = (table.to_json(workload, result) for result in results)
         setting = {
             "collective": call,
             "hosts": len(workload.hosts),
@@ -195,13 +210,15 @@ def bench(
             "shaped": not unshaped,
             "slowdown": 1.0 if unshaped else slowdown,
         }
-        rest = {"ok": ok, "baselines": theirs, "skipped_baselines": skipped}
-        click.echo(msgspec.json.encode(setting | ours | rest))
+        for workload, results in found:
+            ours, *theirs = (table.to_json(workload, result) for result in results)
+            ok = all(result.ok for result in results)
+            rest = {"ok": ok, "baselines": theirs, "skipped_baselines": skipped}
+            click.echo(msgspec.json.encode(setting | ours | rest))
     else:
-        click.echo(
-            "\n".join([title, "", table.tables(workload, results), "", *table.notes(results)])
-        )
-    if not ok:
+        notes = table.sweep_notes(runs) if len(jobs) > 1 else table.notes(found[0][1])
+        click.echo("\n".join([title, "", table.sweep_tables(runs), "", *notes]))
+    if not all(result.ok for _, result in runs):
         raise SystemExit(1)
 
 
