@@ -1,10 +1,15 @@
 """Under `timeweave launch`: tensors in shared memory behave as any others, and FSDP2 gets them."""
 
+import contextlib
 import copy
 import io
 import os
 import time
+from functools import partial
+from itertools import product
+from types import SimpleNamespace
 
+import pytest
 import torch
 import torch.distributed as dist
 from torch import nn
@@ -14,6 +19,7 @@ from torch.utils.data import DataLoader
 from timeweave.client.buffers.memory import locate
 from timeweave.client.torch import empty, experts
 from timeweave.client.torch.backend.tensors import view
+from timeweave.errors import CollectiveError
 
 LENGTH = 1 << 18
 
@@ -50,15 +56,73 @@ def check_like_any_tensor():
     assert empty(LENGTH).fill_(2).share_memory_().eq(2).all()
 
 
-def check_freed_in_flight():
-    """A call keeps its input's memory, which the next tensor would otherwise get."""
-    data, out = empty(LENGTH).copy_(shard(rank)), torch.empty(size, LENGTH)
-    time.sleep(0.2 * rank)
-    work = dist.all_gather_single(out.view(-1), data, async_op=True)
+def in_flight(make):
+    """Calls that stay open on rank 0, each with its input, its output, and that output's value."""
+    shards, data = torch.stack([shard(each) for each in range(size)]), make(LENGTH)
+    yield partial(dist.all_gather_single, async_op=True), make(size * LENGTH), data, shards
+
+    def behind_another(out, data):
+        dist.all_gather_single(out, torch.zeros(LENGTH), async_op=True)
+        return dist.all_gather_single(out, data, async_op=True)
+
+    def messages(out, data):
+        works = dist.isend(data, (rank + 1) % size), dist.irecv(out, (rank - 1) % size)
+        return SimpleNamespace(wait=lambda: [work.wait() for work in works])
+
+    def tokens(out, data):
+        ids = torch.full((LENGTH // 256, 1), (rank + 1) % size)
+        work = experts.dispatch(data.view(-1, 256), ids, num_experts=size, async_op=True)
+        return SimpleNamespace(wait=lambda: out.set_(work.wait()[0]))
+
+    yield behind_another, make(size * LENGTH), make(LENGTH), shards
+    yield messages, make(LENGTH), make(LENGTH), shards[rank - 1]
+    yield tokens, torch.empty(0), make(LENGTH), shards[rank - 1]
+
+
+def free_input(out, data):
     data.untyped_storage().resize_(0)
-    empty(LENGTH).fill_(-1)
-    work.wait()
-    assert out.equal(torch.stack([shard(each) for each in range(size)]))
+
+
+def move_output(out, data):
+    out.untyped_storage().resize_(2 * out.nbytes)
+
+
+def share_output(out, data):
+    out.share_memory_()
+
+
+def point_elsewhere(out, data):
+    data.set_(torch.zeros(LENGTH))
+
+
+def grow_input(out, data):
+    """PyTorch refuses, unless the call has ended or no longer has this memory."""
+    with contextlib.suppress(RuntimeError):
+        data.resize_(2 * LENGTH)
+
+
+def check_moved_in_flight():
+    """No call uses memory that has been freed, which the next tensors would get."""
+    changes = free_input, move_output, share_output, point_elsewhere, grow_input
+    for make, change in product((torch.empty, empty), changes):
+        for call, out, data, expected in in_flight(make):
+            data.copy_(shard(rank))
+            time.sleep(0.02 * bool(rank))
+            work = call(out, data)
+            change(out, data)
+            others = [make(n * LENGTH).fill_(-1) for n in (1, size)]
+            work.wait()
+            assert out.view(-1).equal(expected.view(-1)), (make, change, call)
+            assert all(each.eq(-1).all() for each in others), (make, change, call)
+            assert make is empty or data.untyped_storage().resizable()
+
+
+def check_freed_before():
+    for part, blocks in product((slice(None), slice(4, None)), (False, True)):
+        group, data = dist.new_group(), torch.ones(8)[part]
+        data.untyped_storage().resize_(4 * (part.start is None))
+        with pytest.raises(CollectiveError, match="freed"):
+            dist.all_reduce(data, group=group, async_op=not blocks)
 
 
 def check_forks():
@@ -110,9 +174,10 @@ def check_fsdp():
 
 
 check_like_any_tensor()
-check_freed_in_flight()
+check_moved_in_flight()
 gather_in_place(torch.empty(size, LENGTH), 0)
 check_experts()
 check_fsdp()
 check_forks()
+check_freed_before()
 dist.destroy_process_group()

@@ -8,7 +8,7 @@ from itertools import accumulate
 
 import numpy as np
 
-from timeweave.client.buffers.memory import allocate, is_shared, segment_of
+from timeweave.client.buffers.memory import allocate, is_shared
 from timeweave.client.buffers.pool import Spares
 
 MOST_SPARE = 16
@@ -22,8 +22,6 @@ class _Lease:
     def __init__(self, memory: np.ndarray) -> None:
         self.memory = memory
         self.__array_interface__ = memory.__array_interface__
-        if segment := segment_of(memory):
-            segment.lease = weakref.ref(self)
 
 
 class Leases:

@@ -16,7 +16,7 @@ import threading
 import weakref
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -60,7 +60,6 @@ class Segment(Mapping):
         self.file: MemoryFile | None = file  # None while it is private
         self.lock = threading.RLock()
         self._scratch = scratch
-        self.lease: weakref.ref[object] | None = None  # at whose end it is given to another array
 
     @contextlib.contextmanager
     def lending(self, file: MemoryFile) -> Iterator[int]:
@@ -113,8 +112,6 @@ class Region:
     file: MemoryFile
     offset: int
     length: int
-    # It thus outlasts the call, even if its tensor's storage is freed.
-    lease: object = field(default=None, kw_only=True)
 
     @property
     def array(self) -> np.ndarray:
@@ -192,13 +189,9 @@ def allocate(length: int) -> np.ndarray:
     return np.asarray(shared)[:length]
 
 
-def segment_of(allocated: np.ndarray) -> Segment | None:
-    return getattr(allocated.base, "base", None)
-
-
 def is_shared(allocated: np.ndarray) -> bool:
     """Whether an array that `allocate` returned is shared now."""
-    return bool((segment := segment_of(allocated)) and segment.file)
+    return bool(getattr(getattr(allocated.base, "base", None), "file", None))
 
 
 def _before_fork() -> None:
@@ -228,8 +221,8 @@ def locate(array: np.ndarray) -> Region | None:
         return None
     if not segment.file and length == segment.length:  # the call has all of it
         segment.share_again()
-    file, lease = segment.file, segment.lease and segment.lease()
-    return Region(segment, file, address - segment.address, length, lease=lease) if file else None
+    file = segment.file
+    return Region(segment, file, address - segment.address, length) if file else None
 
 
 class Pool:

@@ -4,16 +4,15 @@ from __future__ import annotations
 
 import math
 import os
-import weakref
 from collections.abc import Sequence
-from functools import cache, partial
-from typing import Any
+from functools import cache
 
 import numpy as np
 import torch
-from torch import Tensor, UntypedStorage
+from torch import Tensor
 
 from timeweave.client.buffers.leases import LEAST_SHARED_BYTES, Leases
+from timeweave.client.torch.backend import storages
 
 
 @cache
@@ -39,17 +38,5 @@ def empty(shape: Sequence[int], dtype: torch.dtype) -> Tensor:
 def adopt(array: np.ndarray, shape: Sequence[int], dtype: torch.dtype) -> Tensor:
     """A tensor that owns a contiguous array's memory from now on. It is no view of another."""
     storage = torch.from_numpy(array.reshape(-1).view(np.uint8)).untyped_storage()
-    storage.resize_ = partial(_resize, weakref.ref(storage))  # PyTorch refuses a subclass
+    storages.allow_resizing(storage)
     return torch.empty(0, dtype=dtype, device="cpu").set_(storage, 0, tuple(shape))
-
-
-def _resize(reference: weakref.ref[Any], size: int) -> UntypedStorage:
-    """PyTorch cannot resize borrowed memory, but trainers free a tensor by resizing its storage."""
-    storage: Any = reference()
-    if not storage.resizable() and size != storage.nbytes():
-        borrowed = UntypedStorage(0, device="cpu")
-        storage._swap_data_ptr_(borrowed)  # which also swaps whether each is resizable
-        UntypedStorage.resize_(storage, size)
-        if kept := min(size, borrowed.nbytes()):
-            storage[:kept].copy_(borrowed[:kept])
-    return UntypedStorage.resize_(storage, size) if storage.resizable() else storage

@@ -44,14 +44,29 @@ def memory_of(tensor: torch.Tensor, dtype: np.dtype | None = None) -> np.ndarray
     if not tensor.is_cpu or tensor.layout is not torch.strided:
         raise InputError(f"it takes dense CPU tensors, not {tensor.layout} on {tensor.device}")
     if not (address := tensor.data_ptr()) and tensor.numel():
-        raise InputError(f"its {type(tensor).__name__} has no memory of its own")
+        raise InputError(f"its {type(tensor).__name__} has no memory of its own, or it was freed")
     if dtype is None:
         dtype = _TYPES.get(tensor.dtype, np.dtype(f"V{tensor.itemsize}"))
     memory = _Memory.from_address(address or 1)
     memory.tensor = tensor
+    if (reach_bytes := reach(tensor) * tensor.itemsize) and not _has_room(tensor, reach_bytes):
+        raise InputError("its tensor's storage has been freed, or resized to less than the tensor")
     if tensor.is_contiguous():
         return np.ndarray(tensor.shape, dtype, memory)
     return np.ndarray(tensor.shape, dtype, memory, 0, [dtype.itemsize * n for n in tensor.stride()])
+
+
+def reach(tensor: torch.Tensor) -> int:
+    """The elements from its first to its last, with any gaps."""
+    if not (count := tensor.numel()) or tensor.is_contiguous():
+        return count
+    axes = zip(tensor.shape, tensor.stride(), strict=True)
+    return 1 + sum((length - 1) * stride for length, stride in axes)
+
+
+def _has_room(tensor: torch.Tensor, reach_bytes: int) -> bool:
+    room_bytes = tensor.untyped_storage().nbytes()
+    return tensor.storage_offset() * tensor.itemsize + reach_bytes <= room_bytes
 
 
 def view(tensor: torch.Tensor) -> np.ndarray:
@@ -73,7 +88,7 @@ def plain_view(tensor: Any) -> np.ndarray | None:
         dtype = _rare_type(torch.bfloat16)
     if dtype is None or tensor.is_nested or tensor.is_neg() or not tensor.is_contiguous():
         return None
-    if not (address := tensor.data_ptr()):
+    if not (address := tensor.data_ptr()) or not _has_room(tensor, tensor.nbytes):
         return None
     memory = _Memory.from_address(address)
     memory.tensor = tensor.data

@@ -44,8 +44,11 @@ def combine(
     if totals is not sums:
         rows = _preparing(rows, Tensor.float)
 
+    target, *biases = map(sending.fixed, [sums, *terms])
+
     def finish(result: Any) -> None:
-        _add(sums, rows.finish(result), list(map(sending.plain, terms)))
+        got = rows.finish(result)
+        _add(target, target if totals is sums else got, list(map(sending.plain, biases)))
 
     calls, weight_sums = [rows], None
     if mode is not Mode.DEFERRED:  # as inputs, the terms make it wait for calls that write them

@@ -127,6 +127,7 @@ def dispatch(
             _exchange_counts(group, handle)
         into = _allocate(handle, sending.given(**given, ids=handle.topk_idx))
     call = sending.dispatching(runner, route, x, weights, scales, into=into)
+    chosen = routing and sending.fixed(routing.ids)
 
     def finish(result: Any) -> dict[str, Tensor]:
         got: Received = call.finish(result)
@@ -134,8 +135,8 @@ def dispatch(
         if routing and not into:
             handle._note_counts(got.handle.row_counts[0], got.handle.expert_counts)
         ids = view(got.ids)
-        if routing:
-            handle.topk_idx = sending.plain(routing.ids).clone()
+        if chosen is not None:
+            handle.topk_idx = sending.plain(chosen).clone()
             handle._is_foreign = torch.from_numpy(ids < 0)
         if got.weights is not None:
             view(got.weights)[ids < 0] = 0

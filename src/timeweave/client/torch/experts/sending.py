@@ -84,6 +84,11 @@ def plain(tensor: Tensor) -> Tensor:
     return getattr(tensor, "elem", tensor).resolve_conj().resolve_neg()
 
 
+def fixed(tensor: Tensor) -> Tensor:
+    """An alias for a call to use later, when the program may have pointed its own elsewhere."""
+    return getattr(tensor, "elem", tensor).data
+
+
 def by_choice(handle: Handle, weights: Tensor) -> Tensor:
     """Rows by expert have one weight each. To be summed, each goes in the column of its choice."""
     if not (handle.by_expert and (grouping := handle.groupings[0])):
@@ -105,6 +110,7 @@ def dispatching(
     routing, handle = (route, None) if isinstance(route, Routing) else (None, route)
     tensors = given(rows=x, ids=routing and routing.ids, weights=weights, scales=scales)
     dtypes = {name: each.dtype for name, each in tensors.items()}
+    into = {name: fixed(each) for name, each in into.items()}
 
     def take(name: str, rows: np.ndarray, by: Grouping | None = None) -> Tensor:
         return _copied(rows, dtypes[name], by, into.get(name))
@@ -153,6 +159,7 @@ def combining(
         return _rows(datas[0]), handle, factors, wide, order, purpose
 
     datas = [results] if weights is None else [results, weights]
+    into = None if into is None else fixed(into)
     finish = partial(_copied, dtype=results.dtype, by=None, out=into)
     return Call(TokenCalls.combine, datas, arguments, finish, [] if into is None else [into])
 

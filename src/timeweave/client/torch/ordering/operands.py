@@ -13,7 +13,7 @@ from torch import Tensor
 from timeweave.cached import cached_property
 from timeweave.client.buffers.arguments import overlap
 from timeweave.client.torch.backend.collectives import Part
-from timeweave.client.torch.backend.tensors import memory_of
+from timeweave.client.torch.backend.tensors import memory_of, reach
 from timeweave.errors import InputError
 
 Tensors = Sequence[Tensor]
@@ -57,12 +57,8 @@ class Footprint:
         for tensor in self._tensors:
             if tensor.is_sparse:
                 bounds.append((id(tensor), id(tensor) + 1))
-            elif tensor.layout is torch.strided and (reach := tensor.numel()):
-                if not tensor.is_contiguous():
-                    axes = zip(tensor.shape, tensor.stride(), strict=True)
-                    reach = 1 + sum((length - 1) * stride for length, stride in axes)
-                if start := tensor.data_ptr():
-                    bounds.append((start, start + reach * tensor.itemsize))
+            elif tensor.layout is torch.strided and tensor.numel() and (start := tensor.data_ptr()):
+                bounds.append((start, start + reach(tensor) * tensor.itemsize))
         return bounds
 
 

@@ -27,6 +27,7 @@ from torch import Tensor
 
 from timeweave.client.buffers.arguments import overlap, poison
 from timeweave.client.buffers.hazards import OWNED
+from timeweave.client.torch.backend import storages
 from timeweave.client.torch.backend.collectives import Part
 from timeweave.client.torch.ordering import entering, registry
 from timeweave.client.torch.ordering.operands import Footprint, Operands
@@ -54,6 +55,7 @@ def admit(work: Work) -> Obstacles:
     """
     registry.clear_finished()
     operands, obstacles = work.operands, []
+    storages.hold(work, {*operands.outs, *operands.datas})
     if not (_unfinished.numbers or operands.unawaited):
         _unfinished.add(work)
         return []

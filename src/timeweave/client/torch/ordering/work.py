@@ -18,6 +18,7 @@ from timeweave.client.buffers.arguments import overlap
 from timeweave.client.group import Group
 from timeweave.client.session.bell import Bell
 from timeweave.client.session.pending import Receipt
+from timeweave.client.torch.backend import storages
 from timeweave.client.torch.backend.collectives import Collectives, Part
 from timeweave.client.torch.backend.durations import Duration, as_timedelta
 from timeweave.client.torch.backend.probes import Lookouts
@@ -82,6 +83,7 @@ class Work(dist.Work):  # type: ignore[misc]
     """
 
     parts: Sequence[Part] = ()
+    storages: Sequence[torch.UntypedStorage] = ()  # that stay in place until it ends
     timeout: timedelta | None = None  # the call's own, in place of the process group's
     entry: Entry | None = None
     has_ended = excused = is_polled = has_future = _holds_result = False
@@ -359,6 +361,8 @@ class Work(dist.Work):  # type: ignore[misc]
         order = self.runner.order
         if self.error:
             order.mark_failed(self, self._holds_result)
+        if self.storages:
+            storages.release(self)
         if self.entry:
             self.entry.end(failed=self.error is not None)
         actions, self._actions, self.has_ended = self._actions, [], True
