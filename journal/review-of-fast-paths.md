@@ -10,7 +10,7 @@ It had 45 minutes and three cores, which the test suite loaded too. Each run bel
 | An asynchronous call sent another tensor's bytes, and succeeded. Its input was a shared tensor whose storage the program had freed with `resize_(0)` while the call was open. An ordinary tensor of 512 KiB gave the right result | The memory went back to its pool at once, and the next shared tensor got it | A call that uses leased memory in place keeps the lease. `shared_tensors.py` tests it |
 | A healthy launch's rank was moved to a spare, because a rank of another launch's `Job` was late on the same host | Workers were matched to a launch by the job's name, and many launches have `default` | The workers' name has a digest of their launch's id. The same run then moved nothing |
 
-Freeing a tensor that an open call has yet to copy is still unsafe, whether it is shared or not.
+[A later rule](bugs/tensor-freed-in-flight.md) replaced the first fix, and covers every tensor.
 
 ## What it suspected in vain
 

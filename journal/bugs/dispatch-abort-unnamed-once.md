@@ -1,9 +1,12 @@
 # A rank's lack of memory in a dispatch was once not named on every rank
 
-**Open.** `test_a_failure_between_two_steps_is_told_to_every_rank` failed once, in a full run at 3de19ce6. It did not print the errors, and the agents' logs were not kept.
+**How it showed.** `test_a_failure_between_two_steps_is_told_to_every_rank` failed once, in a full run at 3de19ce6. It did not print the errors, and 8,800 repeats by itself all passed.
 
-**Tried.** None of these failed: 7,800 repeats on crowded cores, 120 with random delays in the client, 865 with the agents stopped at random, and 16 runs of its file side by side.
+**Cause.** Forcing each order found two ways to lose the name. Which of them struck in that run is not known, but only the first fits that test's messages.
 
-**Cause.** Unknown. One guess, from reading: the rank sends its reason and hangs up at once, and `last_words` in `agent/clients.py` looks at only the first message that waits.
+1. A process that holds 256 shared arrays gets ordinary ones from `empty`, which can happen late in a full run. The rows are then staged before the first step, and the rank's own error was "no shared memory for dispatch: ", with no rank, cause or fields.
+2. An agent that found a client gone looked for its reason only in the first unread message, and took no notice of `LastWords`.
 
-**Test.** That test now shows the error that does not match.
+**Fix.** That error names the rank and the cause, and has the fields. The agent looks at every unread message.
+
+**Test.** That test with rows that are not shared, and `test_a_step_that_finds_a_client_gone_learns_why_before_the_agent_has_read_it`.

@@ -10,6 +10,7 @@ import uvloop
 
 from timeweave.agent import ipc
 from timeweave.agent.clients import EXITED, Connection
+from timeweave.model.cause import Cause
 from timeweave.model.membership import Departure
 
 
@@ -71,15 +72,28 @@ def test_so_is_one_that_shuts_only_its_reading_side():
     assert first_reason(before)
 
 
+@pytest.mark.parametrize("has_unread", [False, True])
 @pytest.mark.parametrize(
-    ("said", "words"), [([ipc.Abort("too slow")], "gave up: too slow"), ([], "has left")]
+    ("said", "words"),
+    [
+        ([ipc.Abort("too slow")], "gave up: too slow"),
+        ([ipc.SetTimeout(1, 1), ipc.SetTimeout(2, 2), ipc.Abort("too slow")], "gave up: too slow"),
+        ([ipc.LastWords("gave up: no way", Cause())], "gave up: no way"),
+        ([], "has left"),
+    ],
 )
-def test_a_step_that_finds_a_client_gone_learns_why_before_the_agent_has_read_it(said, words):
+def test_a_step_that_finds_a_client_gone_learns_why_before_the_agent_has_read_it(
+    said, words, has_unread
+):
     def before(client, connection):
         for message in said:
             client.send(msgspec.msgpack.encode(message))
-        client.shutdown(socket.SHUT_RDWR)
-        assert not connection.held(0, "v", False)
+        if has_unread:  # then Linux reports a reset ahead of the messages
+            connection.decided(0)
+            client.close()
+        else:
+            client.shutdown(socket.SHUT_RDWR)
+            assert not connection.held(0, "v", False)
         assert connection.last_words() == words
 
     assert first_reason(before)[0].startswith(words)

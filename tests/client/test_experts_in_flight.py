@@ -159,12 +159,15 @@ def test_one_ranks_mistake_fails_that_call_and_those_behind_it(bed, odd, message
         succeed(work, groups)
 
 
-def test_a_failure_between_two_steps_is_told_to_every_rank(bed, monkeypatch):
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_a_failure_between_two_steps_is_told_to_every_rank(bed, monkeypatch, is_shared):
+    """Rows that are not shared, as in a process that has too many such, fail before any step."""
+
     def no_memory(_):
         raise MemoryError
 
     with Job(bed, [1, 1, 1]).groups() as groups:
-        x = groups[1].empty(X.shape, X.dtype)
+        x = (groups[1].empty if is_shared else np.empty)(X.shape, X.dtype)
         monkeypatch.setattr(groups[1]._tokens._leases, "take", no_memory)
         errors = everywhere(lambda g: g.start.dispatch(x, IDS, num_experts=6).wait(), groups)
         for error in map(str, errors):

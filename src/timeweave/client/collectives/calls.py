@@ -136,7 +136,8 @@ class Calls:
             refusal = RefusedCall(f"{name} on rank {self._ranks[0]}: {error}")
             raise refusal.with_fields(channel.ledger.cause) from None
         if isinstance(error, OSError | MemoryError) and not isinstance(error, TimeoutError):
-            raise CollectiveError(f"no shared memory for {name}: {error}") from error
+            words = f"no shared memory: {channel.seat.who} could not call {name}: {why}"
+            raise CollectiveError(words).with_fields(channel.ledger.cause) from error
         if isinstance(error, CollectiveError):
             error.with_fields(channel.ledger.cause)
         try:
