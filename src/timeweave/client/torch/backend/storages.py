@@ -3,14 +3,17 @@
 Trainers free a tensor by resizing its storage. So a storage's own methods that free or move its
 memory first wait for the calls. Whatever PyTorch's C++ would resize, it refuses to: an open call's
 storage only borrows its memory, from one that the program cannot reach.
+
+It takes no lock, which a signal's handler could interrupt.
 """
 
 from __future__ import annotations
 
-import os
-import threading
+import contextlib
 from collections.abc import Callable, Iterable, Sequence
 from functools import wraps
+from itertools import compress, repeat
+from operator import not_
 from typing import Any, Protocol
 
 import torch
@@ -20,58 +23,55 @@ _CPU = torch.device("cpu")
 _borrow = torch._C._construct_storage_from_data_pointer
 _plain_resize, _plain_is_shared = UntypedStorage.resize_, UntypedStorage.is_shared
 
+Hold = tuple[
+    UntypedStorage, UntypedStorage
+]  # the second owns the first's memory if it is resizable
+
 
 class Call(Protocol):
-    storages: Sequence[UntypedStorage]
+    holds: Sequence[Hold]
 
     def wait(self) -> object: ...
 
 
-_lock = threading.RLock()
-_calls: dict[UntypedStorage, set[Call]] = {}
-_owners: dict[UntypedStorage, UntypedStorage] = {}
-
-
 def hold(call: Call, tensors: Iterable[Tensor]) -> None:
-    dense = (each for each in tensors if type(each) is Tensor and each.layout is torch.strided)
-    call.storages = [each.untyped_storage() for each in dense if each.is_cpu]
-    with _lock:
-        for storage in call.storages:
-            _calls.setdefault(storage, set()).add(call)
-            if storage.resizable():
-                borrowed = _borrow(storage.data_ptr(), _CPU, storage.nbytes())
-                # It also swaps whether each is resizable. Other threads see one address throughout.
-                storage._swap_data_ptr_(_owners.setdefault(storage, borrowed))
+    call.holds = holds = []
+    for tensor in tensors:
+        if type(tensor) is Tensor and tensor.layout is torch.strided and tensor.is_cpu:
+            storage = tensor.untyped_storage()
+            holds.append((storage, owner := _borrow(storage.data_ptr(), _CPU, storage.nbytes())))
+            vars(storage).setdefault("owners", [])  # that calls have left behind
+            vars(storage).setdefault("calls", set()).add(call)
+            if storage.resizable():  # the swap changes that too, and leaves the address as it is
+                storage._swap_data_ptr_(owner)
 
 
 def release(call: Call) -> None:
-    with _lock:
-        for storage in call.storages:
-            (calls := _calls.get(storage, set())).discard(call)
-            if not calls:
-                _give_back(storage)
-        call.storages = ()
+    """It may be repeated. The last call to end gives a storage its memory back."""
+    for storage, owner in call.holds:
+        calls, owners = vars(storage).get("calls", set()), vars(storage).get("owners", [])
+        if owner.resizable():
+            owners.append(owner)
+        calls.discard(call)
+        # One call into C, so that no other call can begin between the tests and the swap.
+        due = filter(UntypedStorage.resizable, compress(owners, map(not_, repeat(calls))))
+        any(map(storage._swap_data_ptr_, due))
+        for spent in [each for each in owners.copy() if not each.resizable()]:
+            with contextlib.suppress(ValueError):
+                owners.remove(spent)
+    call.holds = ()
 
 
-def _give_back(storage: UntypedStorage) -> None:
-    """An interruption between any two lines leaves the memory with an owner."""
-    if (owner := _owners.get(storage)) is not None and owner.resizable():
-        storage._swap_data_ptr_(owner)
-    _owners.pop(storage, None)
-    _calls.pop(storage, None)
-
-
-def _forget_calls() -> None:
-    """They never end in a forked child."""
-    _lock._at_fork_reinit()  # type: ignore[attr-defined]
-    for storage in list(_calls):
-        _give_back(storage)
+def _is_shared(storage: UntypedStorage) -> bool:
+    holds = [each for call in list(getattr(storage, "calls", ())) for each in call.holds]
+    owners = [owner for held, owner in holds if held is storage] + getattr(storage, "owners", [])
+    return any(map(_plain_is_shared, [*owners, storage]))
 
 
 def _after_calls(method: Callable[..., Any]) -> Callable[..., Any]:
     @wraps(method)
     def waiting(storage: UntypedStorage, *given: Any, **named: Any) -> Any:
-        for call in list(_calls.get(storage, ())):
+        for call in list(getattr(storage, "calls", ())):
             call.wait()
         return method(storage, *given, **named)
 
@@ -94,8 +94,7 @@ def _resize(storage: UntypedStorage, size: int) -> UntypedStorage:
     return _plain_resize(storage, size)
 
 
-os.register_at_fork(after_in_child=_forget_calls)
 UntypedStorage.resize_ = _after_calls(_resize)
-UntypedStorage.is_shared = lambda storage: _plain_is_shared(_owners.get(storage, storage))
+UntypedStorage.is_shared = _is_shared
 for _name in ("_share_fd_cpu_", "_share_filename_cpu_"):  # of `share_memory_`, and of queues
     setattr(UntypedStorage, _name, _after_calls(getattr(UntypedStorage, _name)))

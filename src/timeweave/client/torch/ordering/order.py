@@ -45,7 +45,16 @@ Backlog = deque[tuple[Work, Start, Obstacles]]
 
 # The calls that are open, and those that failed and are not excused, oldest first.
 _unfinished = Unfinished()
-os.register_at_fork(after_in_child=_unfinished.clear)  # they never end in the child
+
+
+def _forget_calls() -> None:
+    """They never end in a forked child."""
+    for work in _unfinished:
+        storages.release(work)
+    _unfinished.clear()
+
+
+os.register_at_fork(after_in_child=_forget_calls)
 
 
 def admit(work: Work) -> Obstacles:

@@ -83,7 +83,7 @@ class Work(dist.Work):  # type: ignore[misc]
     """
 
     parts: Sequence[Part] = ()
-    storages: Sequence[torch.UntypedStorage] = ()  # that stay in place until it ends
+    holds: Sequence[storages.Hold] = ()
     timeout: timedelta | None = None  # the call's own, in place of the process group's
     entry: Entry | None = None
     has_ended = excused = is_polled = has_future = _holds_result = False
@@ -361,7 +361,7 @@ class Work(dist.Work):  # type: ignore[misc]
         order = self.runner.order
         if self.error:
             order.mark_failed(self, self._holds_result)
-        if self.storages:
+        if self.holds:
             storages.release(self)
         if self.entry:
             self.entry.end(failed=self.error is not None)
