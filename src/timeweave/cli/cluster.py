@@ -76,7 +76,7 @@ def drain(service: Service, target: str, undo: bool) -> None:
     now = service.call("POST", "/v1/drains", admin.Drain(target, undo), into=admin.Drained)
     text = f"drained: {', '.join(now.hosts + now.switches + now.links) or 'nothing'}"
     if now.jobs:
-        text += "\nstill have ranks on a drained host, until reshaped or moved to a spare: "
+        text += "\nstill have ranks on a drained host, until they move to a spare or end: "
         text += ", ".join(now.jobs)
     service.show(now, text)
 

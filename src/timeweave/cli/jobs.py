@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import time
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from datetime import UTC, datetime
@@ -14,8 +15,13 @@ import msgspec
 from timeweave.cli.options import PATH, note
 from timeweave.cli.service import PLANNING_TIMEOUT_S, Service, milliseconds, on_service, table
 from timeweave.errors import InputError
+from timeweave.model.hostlist import compress, expand
 from timeweave.remote import admin
+from timeweave.remote.health import MoveRequest, Moving
 from timeweave.remote.telemetry import shorten
+from timeweave.report.health import describe_move
+
+MOVING_TIMEOUT_S, MOVING_LOOK_S = 300.0, 0.25
 
 
 def _job_path(name: str) -> str:
@@ -73,7 +79,7 @@ def _standing(job: admin.JobInfo) -> str:
 
 @click.group()
 def job() -> None:
-    """Submit, reshape, inspect or remove a job."""
+    """Submit, move, inspect or remove a job."""
 
 
 @job.command()
@@ -85,9 +91,10 @@ def job() -> None:
 def submit(
     service: Service, name: str, workload_dir: Path, weight: float | None, no_wait: bool
 ) -> None:
-    """Plan and publish a schedule for the workload in WORKLOAD_DIR. The same NAME reshapes.
+    """Plan and publish a schedule for the workload in WORKLOAD_DIR.
 
-    Hosts are matched by name. The links and rates are the running cluster's.
+    Hosts are matched by name. The links and rates are the running cluster's. A second submit under
+    one NAME replaces the job's workload, and moves no running launch.
     """
     from timeweave.control.state.demands import request_for, side_by_side
     from timeweave.model.mix import Mix
@@ -108,6 +115,36 @@ def submit(
         from timeweave.plan.place.ordering import advice
 
         note(advice(workload))
+
+
+@job.command()
+@click.argument("name")
+@click.argument("hosts", nargs=-1, required=True)
+@click.option("--launch-id", default="", help="If several of the job's launches are on the hosts.")
+@click.option("--no-wait", is_flag=True, help="Return once the order is stored.")
+@on_service(MOVING_TIMEOUT_S)
+def move(service: Service, name: str, hosts: Sequence[str], launch_id: str, no_wait: bool) -> None:
+    """Hand the ranks that a running job has on HOSTS to its spares, with no failed step.
+
+    HOSTS are names, or lists such as 'r0s[1-3]'. Other jobs stay on them.
+    """
+    named, due_s = (
+        [it for each in hosts for it in expand(each)],
+        time.monotonic() + service.timeout_s,
+    )
+    request = MoveRequest(named, launch_id)
+    moving = service.call("POST", f"{_job_path(name)}/moves", request, into=Moving)
+    path = f"/v1/moves?launch={quote(moving.launch, safe='')}"
+    while not no_wait and (left := [m.host for m in moving.moves if m.host in named and not m.to]):
+        if time.monotonic() > due_s:
+            raise click.ClickException(
+                f"{name} is still on {compress(left)} after {service.timeout_s:g} s. The order "
+                "stands for an hour, and needs the end of a step and a spare that fits"
+            )
+        time.sleep(MOVING_LOOK_S)
+        moving = service.call("GET", path, into=Moving)
+    moves = [it for it in moving.moves if it.host in named]
+    service.show(moves, "\n".join(map(describe_move, moves)))
 
 
 @job.command()

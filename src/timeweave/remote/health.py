@@ -92,6 +92,16 @@ class Move(msgspec.Struct, frozen=True):
     came_along: bool = False  # and that was the ranks' new host
 
 
+class MoveRequest(msgspec.Struct, forbid_unknown_fields=True):
+    hosts: list[str]
+    launch_id: str = ""  # needed only if several of the job's launches have ranks on them
+
+
+class Moving(msgspec.Struct):
+    launch: str  # its name
+    moves: list[Move]  # the latest from each host
+
+
 class Lost(msgspec.Struct, frozen=True):
     cause: LostTo
     lost_s: float

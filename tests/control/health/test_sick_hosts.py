@@ -154,12 +154,35 @@ def test_an_order_outlives_its_leader_and_binds_one_launch():
     other.record = type(other.record)(
         type(other.record.membership)("job", "another", 0, other.record.membership.members, -1)
     )
-    job.health.move(job.record, "h1", "an operator asked")
+    job.health.move(job.record, ["h1"], "an operator asked")
     for each in job, other:
         each.elect()
     assert not other.health.seating(other.record, ()).leaving
     job.run(5)
     assert job.made == [("h1", "h8")] and not job.faults and list(job.moves) == [NAME]
+
+
+def test_hosts_that_leave_together_take_no_ranks_from_each_other():
+    job = Job(size=80, spares=70)
+    job.health.move(job.record, leaving := job.hosts[:70], "an operator asked")
+    while job.health.seating(job.record, ()).leaving:
+        job.reform()
+        job.elect()
+    assert set(job.present).isdisjoint(leaving) and len(job.made) == 70
+
+
+def test_a_move_is_refused_without_a_fit_spare_for_each_host():
+    job, spares = Job(), {"h8": 1, "h9": 1}
+    assert not job.health.objection(job.record, ["h0", "h1"], spares)
+    assert "no spare has room" in job.health.objection(job.record, ["h0"], {"h8": 0})
+    job.health.move(job.record, ["h0"], "an operator asked")
+    assert not job.health.objection(job.record, ["h0", "h1"], spares)
+    assert "needs 3 spare hosts, and has 2" in job.health.objection(
+        job.record, ["h1", "h2"], spares
+    )
+    job.health.faults.note_sickness("h9", "launch", job.now_s)
+    assert "not counting h9" in job.health.objection(job.record, ["h1"], spares)
+    assert "it has one host" in job.health.objection(Job(size=1).record, ["h0"], spares)
 
 
 def test_moves_are_limited():

@@ -62,7 +62,7 @@ from timeweave.errors import (
 from timeweave.model.cause import Cause, Kind
 from timeweave.model.custody import NOT_HELD, Custody, Number
 from timeweave.model.membership import SILENCE_S
-from timeweave.remote.rendezvous import Answer, Join, family_of, name_ranks
+from timeweave.remote.rendezvous import RUN, Answer, Join, Referral, family_of, name_ranks
 
 T = TypeVar("T")
 Update = TypeVar("Update")
@@ -87,6 +87,10 @@ ONE_RUN = (
 launches_run: set[tuple[object, ...]] = set()
 
 log = logging.getLogger(__name__)
+
+
+class _Referred(Exception):
+    """The controllers have said which launch this process belongs to."""
 
 
 def make_step(
@@ -128,7 +132,7 @@ def read_steps(steps: int | None) -> float:
 def first_request(identity: Identity, request: Join, spares: int | None) -> Join:
     """To enter the launch's run, given what `connect` would ask."""
     spares, stem = count_spares(spares, identity), request.group.rpartition(":")[0]
-    request = replace(request, group=f"{stem}:run0", admit=True, launched_as=request.ranks)
+    request = replace(request, group=stem + RUN, admit=True, launched_as=request.ranks)
     return replace(request, spares=spares, launch_size=identity.size - spares)
 
 
@@ -172,17 +176,27 @@ def joined(
 def _enter(identity: Identity, request: Join, timeout_s: float) -> Group:
     identity = dataclasses.replace(identity, size=request.launch_size, ranks=request.ranks)
     joiner, since_s = Joiner(identity), time.monotonic()
-    joiner.on_answer = Idle(request, timeout_s).hear
+    idle = Idle(request, timeout_s)
+
+    def hear(answer: Answer) -> None:
+        if answer.referral:
+            raise _Referred(answer.referral)
+        idle.hear(answer)
 
     def ask() -> Admission:
         return joiner.join(replace(request, custody=custody_of(None, since_s, timeout_s)))
 
     try:
+        joiner.on_answer = hear
         admission = _persist(joiner, ask, timeout_s, was_member=False)
+    except _Referred as referred:
+        to: Referral = referred.args[0]
+        request = replace(request, **to._asdict(), launched_as=to.ranks)
+        return _enter(dataclasses.replace(identity, job=to.job), request, timeout_s)
     finally:
         joiner.close()
     group = Group(identity, request, admission)
-    group._joiner.on_answer = joiner.on_answer
+    group._joiner.on_answer = idle.hear
     return group
 
 

@@ -91,13 +91,13 @@ def _launch_name(launch_id: str) -> str:
     return "-".join(parts)
 
 
-def _name_of_whole_launch(size: int, name_in_id: str) -> str:
+def _name_of_whole_launch(size: int, name_in_id: str, launch_id: str) -> str:
     """It waits for nobody, so any new name will do, unless it has been given one.
 
     A rank of a larger launch that makes a group of its own has not.
     """
     sizes = _values(*SIZE_NAMES)
-    name = name_in_id or os.environ.get("TIMEWEAVE_LAUNCH")
+    name = name_in_id or os.environ.get("TIMEWEAVE_LAUNCH") or launch_id
     return name if name and (not sizes or sizes[0].strip() == str(size)) else secrets.token_hex(8)
 
 
@@ -148,7 +148,7 @@ def identify(
     launch_id = launch_id or os.environ.get("TIMEWEAVE_LAUNCH_ID", "")
     its_job, its_name = names_in(launch_id)
     if not launch and len(ranks) == size:
-        launch = _name_of_whole_launch(size, its_name)
+        launch = _name_of_whole_launch(size, its_name, launch_id)
     launch = launch or its_name or _launch_name(launch_id)
     job = job or its_job
     limited = os.environ.get("TIMEWEAVE_RANK_BYTES_PER_S")

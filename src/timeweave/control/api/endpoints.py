@@ -12,6 +12,7 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
+from timeweave.control.api import moves
 from timeweave.control.api.agents import hear_heartbeat, register
 from timeweave.control.api.why import explain
 from timeweave.control.groups.metrics.telemetry import MAX_UPLOAD_BYTES
@@ -23,7 +24,7 @@ from timeweave.model.documents import require
 from timeweave.model.limits import MAX_TEXT_BYTES
 from timeweave.model.membership import Membership
 from timeweave.model.topology_file import decode_topology
-from timeweave.remote import admin, grants, messages, rendezvous, survey, telemetry
+from timeweave.remote import admin, grants, health, messages, rendezvous, survey, telemetry
 from timeweave.remote.changes import TICKET_PATH
 from timeweave.remote.connection import Refused
 from timeweave.remote.credentials import foreign, grant_in, named_in
@@ -302,7 +303,22 @@ async def list_jobs(leader: Leader, request: web.Request) -> object:
 async def submit_job(leader: Leader, request: web.Request) -> object:
     name, user = request.match_info["name"], _user_of(request)
     job = await _body(request, admin.JobRequest, admin.MAX_UPLOAD_BYTES)
+    if user and name not in leader.catalog.jobs:  # a name stays in use between launches
+        launches = await leader.rendezvous.launches()
+        if any(it.job == name and foreign(user, it.group) for it in launches):
+            raise Refused(f"the job {name!r} does not belong to {user!r}", 403)
     return await leader.submits.submit(name, job, CHANGE.get(), user)
+
+
+@endpoint("POST", "/v1/jobs/{name}/moves", for_launches=True)
+async def move_job(leader: Leader, request: web.Request) -> object:
+    user, asked = _user_of(request), await _body(request, health.MoveRequest)
+    return await moves.order(leader, request.match_info["name"], asked, user, CHANGE.get())
+
+
+@endpoint("GET", "/v1/moves", settles=False, for_launches=True)
+async def get_moves(leader: Leader, request: web.Request) -> object:
+    return await moves.progress(leader, request.query.get("launch", ""), name_of(request))
 
 
 @endpoint("GET", "/v1/jobs/{name}", for_launches=True)

@@ -182,6 +182,11 @@ class Groups:
             return job if self._may_join(group, job) else job + OTHERS
         return self._joined_by(group) or self._job_on(group, self.shapes_of(group)) or job
 
+    def job_of_launch(self, launch: Membership) -> str:
+        """As `job_of`. Empty if it has yet to report."""
+        groups = self._catalog.groups.values()
+        return next((self.job_of(it) for it in groups if it.membership.group == launch.group), "")
+
     def has_foreign_groups(self, job: str, user: str) -> bool:
         groups = self._catalog.groups.values()
         return any(foreign(user, it.membership.group) for it in groups if self.job_of(it) == job)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import logging
 from collections.abc import Callable, Collection, Iterator, Mapping, MutableMapping
 from heapq import nlargest
+from math import inf
 
 from msgspec.structs import replace
 
@@ -16,7 +17,8 @@ from timeweave.control.health.faults import Faults
 from timeweave.control.health.ledger import Ledger
 from timeweave.control.health.moves import FUTILE, Moves
 from timeweave.control.state.records import HostFaults, LaunchMoves
-from timeweave.remote.health import JobLosses, Move, SickHost
+from timeweave.model.hostlist import compress
+from timeweave.remote.health import JobLosses, Move, Moving, SickHost
 from timeweave.remote.rendezvous import Join, works_for
 from timeweave.remote.telemetry import Heartbeat
 
@@ -109,17 +111,57 @@ class Health:
             if now_s > it.moves[-1].at_s + tuning.KEPT_S and name not in running:
                 del self._moves[name]
 
-    # For the rendezvous
+    # For `job move`
 
-    def move(self, record: Record, host: str, reason: str) -> Move:
-        """Have a spare take a member's ranks after the present step. No other launch is touched."""
-        return Moves(self._moves, record).order(host, reason, self._now())
+    def objection(self, record: Record, hosts: Collection[str], spares: Mapping[str, int]) -> str:
+        """To moving these members' ranks. `spares` gives the ranks that each has room for."""
+        moves = Moves(self._moves, record)
+        leaving, shunned = {*hosts, *moves.leaving(self._now())}, moves.shunned(self._now())
+        if not spares:
+            return "it has no spare. Only a job under run() or Job can: see docs/elastic.md#spares"
+        if not record.membership.members[1:]:
+            return "it has one host, and another must stay to hand the state over"
+        well = {h: n for h, n in spares.items() if not (h in shunned or self._is_unwell(h))}
+        if len(well) < len(leaving):
+            unwell = compress(sorted(spares.keys() - well.keys()))
+            aside = f", not counting {unwell}, which it has lately lost or left" * bool(unwell)
+            return f"it needs {len(leaving)} spare hosts, and has {len(well)}{aside}"
+        needs = sorted(((len(moves.ranks_of(host)), host) for host in leaving), reverse=True)
+        for (ranks, host), room in zip(needs, sorted(well.values(), reverse=True), strict=False):
+            if room < ranks:
+                return f"no spare has room for the {ranks} ranks of {host}"
+        return ""
+
+    def move(self, record: Record, hosts: Collection[str], reason: str) -> None:
+        """Have spares take these members' ranks, between steps. No other launch is touched."""
+        moves, now_s = Moves(self._moves, record), self._now()
+        for host in sorted(set(hosts) - moves.leaving(now_s)):
+            moves.order(host, reason, now_s)
+
+    def moving(self, record: Record) -> Moving:
+        """The record says where ranks are, since a leader may be lost before it notes a move."""
+        its, latest = record.membership, {it.host: it for it in Moves(self._moves, record).all}
+        host_of = {member.ranks[0]: member.host for member in its.members}
+        moves = list(latest.values())
+        for index, it in enumerate(moves):
+            if not it.to and (to := host_of.get(it.ranks[0], it.host)) != it.host:
+                moves[index] = replace(it, to=to)
+        return Moving(its.group, moves)
+
+    # For the rendezvous
 
     def seating(self, record: Record | None, drained: Collection[str]) -> Seating:
         if not (record and record.spare_ranks):
             return Seating(drained)
-        leaving = Moves(self._moves, record).leaving(self._now())
-        return Seating(drained, leaving, self._is_unwell, self.faults.count, self._racks())
+        moves, now_s = Moves(self._moves, record), self._now()
+        left, shunned = {it.host for it in moves.all if not it.symptom}, moves.shunned(now_s)
+        return Seating(
+            drained,
+            moves.leaving(now_s),
+            lambda host: host in shunned or self._is_unwell(host),
+            lambda host: inf if host in left else self.faults.count(host),
+            self._racks(),
+        )
 
     def review(
         self, record: Record, spares: Callable[[], Collection[str]], is_wanted: bool

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import logging
 from collections.abc import MutableMapping
+from math import inf
 from typing import Any
 
 from msgspec.structs import replace
@@ -27,20 +28,27 @@ class Moves:
         self.all = list(known.moves) if known and known.launch == its.launch else []
 
     def leaving(self, now_s: float) -> set[str]:
-        """The hosts whose orders stand: their processes have held those ranks ever since."""
-        entered = self._record.entered
-        return {
-            it.host
-            for it in self.all
-            if not it.to and abs(now_s - it.at_s) < tuning.ORDER_S
-            if entered.get(it.ranks[0], 0) <= it.generation
-        }
+        return {it.host for it in self.all if self._stands(it, now_s)}
+
+    def shunned(self, now_s: float) -> set[str]:
+        """Hosts that are asked to leave together must not take each other's ranks."""
+        asked = [it for it in self.all if not it.symptom]
+        since_s = min((it.at_s for it in asked if self._stands(it, now_s)), default=inf)
+        return {it.host for it in asked if it.at_s >= since_s}
+
+    def _stands(self, move: Move, now_s: float) -> bool:
+        """Sickness may have been a process's own, so its order ends with that process."""
+        if move.to or abs(now_s - move.at_s) > (tuning.ORDER_S if move.symptom else tuning.ASKED_S):
+            return False
+        is_same = self._record.entered.get(move.ranks[0], 0) <= move.generation
+        return is_same or (not move.symptom and move.ranks[0] in self.ranks_of(move.host))
 
     def order(self, host: str, reason: str, now_s: float, **evidence: Any) -> Move:
         """The ranks move after the present step, if a spare can take them."""
         its = self._record.membership
         move = Move(its.job, host, self.ranks_of(host), its.generation, now_s, reason, **evidence)
         self.all.append(move)
+        self._forget_old(now_s)
         self._save()
         details = {"job": its.job, "host": host, "ranks": move.ranks, "reason": reason}
         log.info("moving ranks to a spare", extra=details)
@@ -101,11 +109,15 @@ class Moves:
         ranks = self.ranks_of(sick.host)
         return [it for it in self.all if (it.ranks, it.symptom) == (ranks, sick.symptom)]
 
+    def _forget_old(self, now_s: float) -> None:
+        """The lessons of futile moves go last."""
+        old = [it for it in self.all if now_s > it.at_s + max(tuning.ASKED_S, tuning.MOVES_PER_S)]
+        old.sort(key=lambda it: it.came_along)
+        for it in old[: max(len(self.all) - tuning.KEPT_MOVES, 0)]:
+            self.all.remove(it)
+
     def _save(self) -> None:
-        """The lessons of futile moves are the last to be forgotten."""
         its = self._record.membership
-        if len(self.all) > tuning.KEPT_MOVES:
-            self.all.remove(min(self.all[: -tuning.MOVES], key=lambda it: it.came_along))
         self._table[its.group] = LaunchMoves(its.launch, tuple(self.all))
 
 

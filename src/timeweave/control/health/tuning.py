@@ -17,6 +17,7 @@ PEERS_S = 1.0  # for which one look at all of a launch's hosts serves
 
 # Moves
 ORDER_S = 120.0  # in which a job ends its step, or the order lapses
+ASKED_S = 3600.0  # likewise if a person gave it. Hosts move one at a time, and may be many
 MOVE_GAP_S = 10.0  # between two, in which the last one's effect shows
 MOVES, MOVES_PER_S = 8, 3600.0  # at most, which costs a job about 0.5%
 SAME_RANKS_MOVES = 2  # in that time, for one symptom: it may come and go with their work
@@ -26,7 +27,7 @@ UNSEEN_S = 45.0  # before a term began: an earlier leader would have judged an e
 WORSE = 0.25  # of the job's time, beyond what a futile move showed to be the ranks' own
 REVIEW_S = 0.2  # between two looks at a launch's accounts
 NAMED_HOSTS = MOVES  # that a move notes as slow too, so that it is not blamed for them
-KEPT_MOVES = 64  # of a launch
+KEPT_MOVES = 64  # of a launch, or as many as it has made in the last hour
 KEPT_S = 7 * 24 * 3600.0  # a host's faults, and the moves of a launch that has ended
 
 # Faults

@@ -7,6 +7,7 @@ that grows with their number.
 from __future__ import annotations
 
 import asyncio
+from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass, field, replace
 from itertools import chain
@@ -150,13 +151,17 @@ class Meeting:
             for each in [e for e in table.values() if e.last_s <= since_s or self.admits(e.join)]:
                 del table[each.join.ticket]
 
-    def spare_hosts(self, drained: Collection[str]) -> list[str]:
-        """Those on which a process waits for ranks to take, or for its state to be copied."""
+    def spare_hosts(self, drained: Collection[str]) -> dict[str, int]:
+        """Those on which processes wait for ranks to take, or for their state to be copied.
+
+        Each comes with the number of ranks that it could take.
+        """
         if not (record := self.record):
-            return []
+            return {}
         joins = (each.join for each in self.arrivals.values() if each.join.spares)
         idle = filter(record.may_admit, joins)
-        return sorted({j.host for j in idle if j.host not in drained or self._is_needed(j)})
+        kept = (j for j in idle if j.host not in drained or self._is_needed(j))
+        return Counter(host for host, _ in sorted({(j.host, it) for j in kept for it in j.origins}))
 
     def _is_needed(self, join: Join) -> bool:
         """Whether it was left out with parts that the members may hold only once."""

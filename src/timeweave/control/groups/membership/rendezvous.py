@@ -45,7 +45,7 @@ from timeweave.control.groups.membership.generations import (
 )
 from timeweave.control.groups.membership.meeting import CLEAR, RANK_S, Meeting, Outlook
 from timeweave.control.groups.membership.reachability import Asking, Contacts
-from timeweave.control.groups.membership.requests import read_join
+from timeweave.control.groups.membership.requests import MAX_RANKS, read_join
 from timeweave.control.groups.membership.resumption_watch import Vigil, merged
 from timeweave.control.groups.membership.state_holders import Stray
 from timeweave.control.groups.membership.subgroup_steps import settle_subgroups
@@ -56,6 +56,7 @@ from timeweave.control.storage.store import ABSENT, Store
 from timeweave.control.waking import Signal
 from timeweave.errors import InputError, TimeweaveError, Unavailable
 from timeweave.model.cause import Cause, Kind
+from timeweave.model.documents import require
 from timeweave.model.membership import SILENCE_S, Departure
 from timeweave.protocol.liveness.processes import parent_generation
 from timeweave.remote.quota import Quota
@@ -65,6 +66,7 @@ from timeweave.remote.rendezvous import (
     POLL_S,
     QUOTING,
     RESUME_POLL_S,
+    RUN,
     Abandoned,
     Answer,
     Holding,
@@ -72,7 +74,9 @@ from timeweave.remote.rendezvous import (
     LaunchInfo,
     Presence,
     PresenceAnswer,
+    Referral,
     family_of,
+    is_named_by_id,
     is_of_workers,
     launch_name,
     lineage,
@@ -118,7 +122,7 @@ class Rendezvous:
         Every commit expects the revisions in `fence`. Ranks leave `drained` hosts for spares.
         `are_joined` is whether a job's schedule could lead from one host to another.
         """
-        self._drained, self._is_submitted = drained, is_submitted
+        self._running, self._drained, self._is_submitted = running, drained, is_submitted
         self._are_joined, self.health = are_joined, health or Health(time.monotonic)
         self._sightings, self.deaths = Sightings(), Deaths()
         self._rings = Rings(time.monotonic)
@@ -129,6 +133,8 @@ class Rendezvous:
         self._farewells = Farewells(self._archive)
         self._launches: TTLCache[str, Record | None]  # as their subgroups last read them
         self._launches = TTLCache(MAX_MEETINGS, POLL_S, time.monotonic)
+        self._runs: TTLCache[str, asyncio.Future[list[Record]]]  # by their owner's prefix
+        self._runs = TTLCache(MAX_MEETINGS, READ_EVERY_S, time.monotonic)
         self._meetings: dict[str, Meeting] = {}
         self._quota, self._held = Quota(MAX_MEETINGS), 0  # the second counts requests that wait
         self._tasks: set[asyncio.Task[None]] = set()
@@ -180,6 +186,58 @@ class Rendezvous:
             for record in await self._archive.launches()
             if not is_of_workers(record.membership.group)
         ]
+
+    async def running_launch(self, group: str) -> Record | None:
+        """None unless it makes steps, or its ranks are trying to."""
+        record = (await self._archive.read(group))[0] if group in self._running_now() else None
+        return record if record and record.ended is None else None
+
+    async def running_launches(self, prefix: str = "", suffix: str = "") -> list[Record]:
+        """Those whose names begin and end so."""
+        names = (it for it in self._running_now() if it.startswith(prefix) and it.endswith(suffix))
+        records = [(await self._archive.read(it))[0] for it in sorted(names) if "/" not in it]
+        return [it for it in records if it and it.ended is None]
+
+    def _running_now(self) -> set[str]:
+        meetings = self._meetings.items()
+        return {*self._running(), *(n for n, it in meetings if it.has_members or it.is_running)}
+
+    def room_of(self, group: str) -> dict[str, int]:
+        """The hosts that wait as this launch's spares, each with the ranks that it could take."""
+        drained = self._drained()
+        spares = self._meetings.get(group, Meeting()).spare_hosts(drained)
+        return {host: ranks for host, ranks in spares.items() if host not in drained}
+
+    async def _referral(self, join: Join) -> Referral | None:
+        """Where a process belongs that knows a running launch only by its id.
+
+        It replaces the ranks that it names if it knows the launch's size, and else is a new spare.
+        """
+        if join.generation >= 0 or join.withdrawn or not is_named_by_id(join):
+            return None
+        prefix = "".join(join.group.partition("]")[:2]) * join.group.startswith("[")
+        if prefix not in self._runs:  # one look serves all the ranks of a launch that starts
+            self._runs[prefix] = asyncio.ensure_future(self.running_launches(prefix, RUN))
+        runs = await asyncio.shield(self._runs[prefix])
+        own = (it for it in runs if prefix or not it.membership.group.startswith("["))
+        if not (found := next((it for it in own if it.launch_id == join.launch_id), None)):
+            return None
+        job, group, size = found.membership.job, found.membership.group, found.launch_size
+        if join.launch_size == size:
+            return (
+                None if group == join.group else Referral(job, group, size, join.ranks, join.spares)
+            )
+        async with self._attending(group) as meeting:
+            if not (record := meeting.record) or record.launch_id != join.launch_id:
+                return None
+            first, spares = size + record.spare_ranks, record.spare_ranks + len(join.ranks)
+            require(
+                size + spares <= MAX_RANKS, f"a launch has at most {MAX_RANKS} ranks and spares"
+            )
+            record = msgspec.structs.replace(record, spare_ranks=spares)
+            if not await self._write(group, meeting, record):  # so that no id is given twice
+                raise Unavailable("the group's record has changed")
+        return Referral(job, group, size, tuple(range(first, size + spares)), spares)
 
     async def _has_closed(self, record: Record) -> bool:
         """Whether every rank of its latest generation has left in order."""
@@ -283,6 +341,9 @@ class Rendezvous:
     ) -> list[bytes | TimeweaveError]:
         if _is_aside(joins[0]):
             return await asyncio.gather(*(self._answer_aside(join, hold_s) for join in joins))
+        referrals = [await self._referral(join) for join in joins]
+        if any(referrals):  # the others ask again
+            return [msgspec.json.encode(Answer(referral=it)) for it in referrals]
         await self._require_open(joins[0])
         group = joins[0].group
         meeting = self._meetings.get(group) or self._open(group)

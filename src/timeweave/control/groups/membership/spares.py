@@ -39,7 +39,7 @@ class Seating(NamedTuple):
     drained: Collection[str] = ()
     leaving: Collection[str] = ()  # this launch alone; afterwards each is a spare
     is_unwell: Callable[[str], bool] = lambda host: False
-    faults: Callable[[str], int] = lambda host: 0
+    faults: Callable[[str], float] = lambda host: 0
     racks: Mapping[str, int] = {}
 
     def must_leave(self, host: str) -> bool:

@@ -1,0 +1,98 @@
+"""A user moves a running job, adds spares to it by its id alone, and changes its size."""
+
+import json
+import os
+import time
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+import timeweave
+from tests.control.granting import command, grant
+from tests.recovery.scene import star
+from tests.waiting import eventually
+from timeweave.remote.statedir import StateDir
+
+pytestmark = pytest.mark.cluster
+
+WORDS = 6 << 12  # that each rank sends
+
+
+def counts_ranks(rank, name, folder, environment):
+    """It knows only what a launcher such as srun would tell it, and `environment`."""
+    del os.environ["TIMEWEAVE_LAUNCH"]
+    os.environ.update(environment, TIMEWEAVE_DIR=folder)
+
+    def compute(group, state):
+        receipt = group.all_to_all(got := np.zeros(WORDS, int), np.ones(WORDS, int))
+        ran_on.append([receipt.version, receipt.fallback])
+        group.all_reduce(sums := np.zeros(2, int), np.array([got.min(), rank.has(f"stop {name}")]))
+        if group.rank == 0:
+            rank.put(f"hosts of {name}", group.hosts)
+        time.sleep(0.2)
+        return sums
+
+    def apply(state, sums):
+        state["tally"] += sums
+
+    def restore(state):
+        if rank.has("checkpoint"):
+            step, state["tally"][0] = rank.get("checkpoint")
+            return step
+        return None
+
+    state, failures, ran_on = timeweave.State({"tally": np.zeros(2, int)}), [], []
+    options = {"until": lambda it: it["tally"][1], "on_failure": failures.append}
+    with suppress(timeweave.JobEnded):
+        timeweave.run(state, compute, apply, restore=restore, **options)
+        outcome = [state.step, int(state["tally"][0]), len(failures), ran_on]
+        rank.put(f"end {name}{state.rank}", outcome)
+
+
+def test_a_user_moves_a_job_to_spares_from_another_allocation_and_then_grows_it(tmp_path):
+    with star(tmp_path, 5, shaped=False, controllers=3) as scene:
+        admin = StateDir(scene.bed.folder)
+        ann, bob = (grant(admin, name, tmp_path / name) for name in ("ann", "bob"))
+
+        def launch(name, user, hosts, job, **options):
+            arguments = name, str(user.path), {"TIMEWEAVE_LAUNCH_ID": f"id of {name}"}
+            scene.launch(counts_ranks, *arguments, hosts=[hosts], job=job, **options)
+
+        def refusal(user, *words):
+            return command(user, "job", "move", *words, fails=True)
+
+        launch("small", ann, "h[0-2]", "train")
+        launch("other", bob, "h[0-2]", "eval", spares=1)
+        assert scene.get("hosts of small") == ["h0", "h1", "h2"] and scene.get("hosts of other")
+        assert "does not belong to 'bob'" in refusal(bob, "train", "h0")
+        assert "has no running launch" in refusal(ann, "trian", "h0")
+        assert "has no ranks on h4" in refusal(ann, "train", "h0", "h4")
+        assert "it has no spare" in refusal(admin, "train", "h0")
+
+        launch("small", ann, "h3", "slurm-2")
+        launch("small", ann, "h4", "slurm-3")
+        eventually(lambda: "h[3-4]" in command(ann, "launches"))
+        ordered = json.loads(command(ann, "job", "move", "train", "h[0-1]", "--no-wait", "--json"))
+        assert [it["host"] for it in ordered] == ["h0", "h1"]
+        scene.fault("kill-controller", controller="leader")
+        eventually(lambda: sorted(scene.get("hosts of small")) == ["h2", "h3", "h4"], 90)
+        assert "from h2 to h" in command(ann, "job", "move", "train", "h2")
+        assert scene.get("hosts of other") == ["h0", "h1"]
+        scene.put("stop other")
+
+        (workload := tmp_path / "workload").mkdir()
+        keys = {"collective": "all-to-all", "size": 8 * WORDS, "hosts": ["h1", "h2", "h3", "h4"]}
+        (workload / "workload.json").write_text(json.dumps(keys))
+        ready = json.loads(command(ann, "job", "submit", "train-4", workload, "--json"))
+        scene.put("stop small")
+        ends = scene.each("end small", range(3))
+        step = ends[0][0]
+        assert [end[:3] for end in ends] == [[step, 3 * step, 0]] * 3
+        scene.put("checkpoint", [step, 3 * step])
+        scene.put("stop large")
+        launch("large", ann, "h[1-4]", "train-4")
+        expected = [step + 1, 3 * step + 4, 0, [[ready["version"], False]]]
+        assert scene.each("end large", range(4)) == [expected] * 4
+        taken = command(bob, "job", "submit", "train", workload, fails=True)
+        assert "does not belong to 'bob'" in taken, "a name is in use between its launches too"
