@@ -51,7 +51,7 @@ def test_a_granted_folder_holds_nothing_of_the_administrators(tmp_path):
 def test_a_credential_may_look_but_changes_nothing_but_jobs(service, tmp_path):
     granted = grant(service.state, "ann", tmp_path / "ann")
     assert CliRunner().invoke(main, ["status", "--dir", granted.path]).exit_code == 0
-    own = PATH, "/v1/jobs/{name}"
+    own = PATH, "/v1/jobs/{name}", "/v1/jobs/{name}/moves"
     changing = [it for it in ENDPOINTS if it.method != "GET" and it.path not in own]
     assert {"/v1/topology", "/v1/drains", "/v1/schedules"} <= {it.path for it in changing}
     for it in changing:
