@@ -48,9 +48,8 @@ def test_a_group_is_planned_on_first_use_and_served_its_slices(service, collecti
         assert data == SliceCutter(schedule, version).cut(index)
 
 
-def test_a_large_summary_is_compressed_once_and_every_slice_still_has_it(service, monkeypatch):
+def test_the_summary_is_compressed_once_and_every_slice_still_has_it(service):
     version = service.root("default", service.hosts, KEY).next_version()
-    monkeypatch.setattr(worker, "SHARED_FROM_BYTES", 0)
     data = service.call("GET", f"/v1/schedules/{version}", into=bytes)
     frames, cutter = (
         worker.perform(tasks.Cut(data, version)),

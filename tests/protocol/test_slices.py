@@ -1,15 +1,18 @@
 """A schedule's slices say all that it says, and no more."""
 
 from collections import Counter
+from dataclasses import replace
 from itertools import pairwise
 
 import pytest
 
 from tests.graphs import random_workload
 from timeweave.errors import TimeweaveError
+from timeweave.model.flat import expanded
 from timeweave.model.topology import PS_PER_S
 from timeweave.plan.api import plan
-from timeweave.protocol.cutter import SliceCutter, as_agents_run_it
+from timeweave.plan.options import Options
+from timeweave.protocol.cutter import SliceCutter
 from timeweave.protocol.slices import Slice
 
 
@@ -17,7 +20,8 @@ from timeweave.protocol.slices import Slice
 def test_the_edges_are_exactly_the_schedules_sends(seed):
     workload = random_workload(seed, max_hosts=7, block_bytes=4096)
     schedule, topology = plan(workload)[0], workload.topology
-    cutter, schedule = SliceCutter(schedule, "v"), as_agents_run_it(schedule)
+    schedule = expanded(schedule) if workload.collective == "reduce-scatter" else schedule
+    cutter = SliceCutter(schedule, "v")
     parts = [Slice(cutter.cut(host)) for host in workload.hosts]
 
     def legs(path):
@@ -74,6 +78,37 @@ def test_the_edges_are_exactly_the_schedules_sends(seed):
     )
     for relay, host in enumerate(topology.hosts):
         assert sum(part.relay_credit.get(relay, 0) for part in parts) <= host.relay_buffer_bytes
+
+
+def listed(edges):
+    """Each chunk's edges, in the order of its sum, with all that does not depend on numbering."""
+    fields = ["peer", "length", "gated", "stream_bytes", "start_s", "sent_s", "end_s"]
+    ties = edges.knots.tolist() or [None] * len(edges.rows)
+    chunks = {}
+    for row, knot in zip(edges.rows, ties, strict=True):
+        edge = row[fields].item(), edges.paths[row["path"]], knot
+        chunks.setdefault(row[["stream", "offset"]].item(), []).append(edge)
+    assert len(set(edges.rows["chunk"].tolist())) == len(chunks)
+    assert len(edges.spans) == edges.knots["legs"].sum()
+    return chunks
+
+
+def test_one_period_of_a_sum_gives_agents_the_edges_of_all_its_repeats():
+    tied = 0
+    for seed in range(24):
+        workload = random_workload(seed, max_hosts=7, block_bytes=4096)
+        workload = replace(workload, collective="reduce-scatter", matrix=None, varying=False)
+        workload = replace(workload, size=sum(workload.ranks) * (3, 4099)[seed % 2])
+        once = plan(workload, Options(deadline=0))[0]
+        schedule = replace(once, repeats=7, period_ps=int(once.send_end_ps.max(initial=1)))
+        period, whole = SliceCutter(schedule, "v"), SliceCutter(expanded(schedule), "v")
+        for host in workload.hosts:
+            part, wanted = Slice(period.cut(host)), Slice(whole.cut(host))
+            assert part.summary == wanted.summary
+            assert listed(part.sends) == listed(wanted.sends)
+            assert listed(part.receives) == listed(wanted.receives)
+            tied += len(part.sends.knots) > 0
+    assert tied
 
 
 def test_a_slice_from_another_release_is_an_error_and_no_crash():

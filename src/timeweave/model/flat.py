@@ -10,7 +10,7 @@ import numpy as np
 
 from timeweave.model.documents import PathLike, require, write_atomically
 from timeweave.model.limits import MAX_SENDS
-from timeweave.model.schedule import Schedule
+from timeweave.model.schedule import Schedule, numbered, pieces_of
 from timeweave.model.schedule_file import INTEGER_COLUMNS
 
 
@@ -23,20 +23,20 @@ def count_repeated_sends(schedules: Iterable[Schedule]) -> int:
     return sum(count_pieces(it) - len(it.send_chunk) for it in schedules if it.repeats > 1)
 
 
+def require_listable(schedule: Schedule) -> None:
+    sends = count_pieces(schedule)
+    require(sends <= MAX_SENDS, f"its repeats make {sends:,} sends, and the limit is {MAX_SENDS:,}")
+
+
 def expanded(schedule: Schedule) -> Schedule:
     """The same transfers with no repeats: each piece that has any bytes becomes a chunk."""
     repeats = schedule.repeats
     if repeats == 1:
         return schedule
+    require_listable(schedule)
     count = np.minimum(schedule.chunk_bytes, repeats)  # of each chunk's pieces
-    sends = count_pieces(schedule)
-    require(sends <= MAX_SENDS, f"its repeats make {sends:,} sends, and the limit is {MAX_SENDS:,}")
-    chunk, place = _numbered(count)
-    base, extra = (part[chunk] for part in np.divmod(schedule.chunk_bytes, repeats))
-    turn = np.where(base > 0, place, ((place + 1) * repeats - 1) // np.maximum(extra, 1))
-    offset = turn * base + turn * extra // repeats
-    size = base + (turn + 1) * extra // repeats - turn * extra // repeats
-    send, piece = _numbered(count[schedule.send_chunk])
+    chunk, turn, offset, size = pieces_of(schedule.chunk_bytes, repeats)
+    send, piece = numbered(count[schedule.send_chunk])
     piece += (np.cumsum(count) - count)[schedule.send_chunk][send]
     later_ps = (turn * schedule.period_ps)[piece]
     return replace(
@@ -52,12 +52,6 @@ def expanded(schedule: Schedule) -> Schedule:
         repeats=1,
         period_ps=0,
     )
-
-
-def _numbered(counts: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """Each index as often as its count says, and which of those times it is."""
-    index = np.repeat(np.arange(len(counts)), counts)
-    return index, np.arange(len(index)) - (np.cumsum(counts) - counts)[index]
 
 
 def flatten(schedule: Schedule) -> dict[str, np.ndarray]:

@@ -71,3 +71,19 @@ class Schedule:
     @property
     def last_end_ps(self) -> int:
         return int(self.send_end_ps.max(initial=0)) + (self.repeats - 1) * self.period_ps
+
+
+def pieces_of(chunk_bytes: np.ndarray, repeats: int) -> np.ndarray:
+    """Four rows: the chunk, period, offset in the chunk and size of each piece that has bytes."""
+    chunk, place = numbered(np.minimum(chunk_bytes, repeats))
+    base, extra = (part[chunk] for part in np.divmod(chunk_bytes, repeats))
+    turn = np.where(base > 0, place, ((place + 1) * repeats - 1) // np.maximum(extra, 1))
+    offset = turn * base + turn * extra // repeats
+    size = base + (turn + 1) * extra // repeats - turn * extra // repeats
+    return np.array([chunk, turn, offset, size])
+
+
+def numbered(counts: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Each index as often as its count says, and which of those times it is."""
+    index = np.repeat(np.arange(len(counts)), counts)
+    return index, np.arange(len(index)) - (np.cumsum(counts) - counts)[index]

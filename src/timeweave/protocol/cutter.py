@@ -7,14 +7,14 @@ from functools import cached_property
 import msgspec
 import numpy as np
 
-from timeweave.model.flat import expanded
+from timeweave.model.flat import require_listable
 from timeweave.model.schedule import USUAL_SUMS_BYTES, Schedule
 from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import WIDE_HOSTS, Workload
 from timeweave.protocol import tuning
-from timeweave.protocol.edges import AllEdges, ranges
+from timeweave.protocol.edges import AllEdges
 from timeweave.protocol.long_links import LONG_FRAME_BYTES, long_links
-from timeweave.protocol.slices import EDGE, LINK, PackedEdges, PackedSlice, Summary
+from timeweave.protocol.slices import EDGE, LINK, PackedEdges, PackedSlice, Summary, ranges
 
 DEAD_BYTES_PER_S = 0.5  # marks a link that is avoided only because it was dead or drained
 TINY_FRAME_BYTES = 64  # the least that a small relay buffer can force
@@ -96,20 +96,22 @@ def _sum_room_bytes(workload: Workload) -> int:
     return int(workload.topology.relay_buffer[relays].min(initial=MAX_SUM_ROOM_BYTES))
 
 
-def as_agents_run_it(schedule: Schedule) -> Schedule:
-    """A chunk's repeats are one edge. But room for a partial sum is granted for a whole edge, so a
-    reduce-scatter's are listed one by one. Raises `InputError` if they are too many."""
-    return expanded(schedule) if schedule.workload.collective == "reduce-scatter" else schedule
+def listed_repeats(schedule: Schedule) -> int:
+    """The edges that agents make of each in a slice. Raises `InputError` if they are too many."""
+    if schedule.workload.collective != "reduce-scatter":
+        return 1
+    require_listable(schedule)
+    return schedule.repeats
 
 
 class SliceCutter:
     """Cuts a verified schedule into slices. Making one does the work that all hosts share."""
 
     def __init__(self, schedule: Schedule, version: str) -> None:
-        schedule = as_agents_run_it(schedule)
         workload, topology = schedule.workload, schedule.workload.topology
         host_count, link_count = len(topology.hosts), len(topology.rate)
-        self._schedule, self._end_ps = schedule, schedule.stream_end_ps
+        self._schedule, self._repeats = schedule, listed_repeats(schedule)
+        self._end_ps = schedule.send_end_ps if self._repeats > 1 else schedule.stream_end_ps
         self._edges = edges = AllEdges(schedule)
         self._sends = _Grouped(edges.sender, host_count)
         self._receives = _Grouped(edges.receiver, host_count)
@@ -127,10 +129,14 @@ class SliceCutter:
             if (holds := inbound > 0).any():
                 room = float((topology.relay_buffer[holds] / inbound[holds]).min())
                 pass_size = max(room, 1.0) * (workload.size or 0)
-        most_edges = int(max(self._sends.counts.max(), self._receives.counts.max()))
+        pieces = np.minimum(length, self._repeats)
+        most_edges = max(
+            int(np.bincount(end, pieces).max(initial=1)) for end in (edges.sender, edges.receiver)
+        )
 
         hop_bytes = np.repeat(length, edges.hops) * edges.paid
         link_bytes = np.bincount(edges.links, hop_bytes, link_count)
+        link_edges = np.bincount(edges.links, np.repeat(pieces, edges.hops))
         used = np.flatnonzero(link_bytes)
         busy_s = np.zeros(link_count)
         busy_s[used] = link_bytes[used] / topology.rate[used]
@@ -185,10 +191,10 @@ class SliceCutter:
             from_matrix=matrix is not None,
             frame_bytes=frame_bytes,
             finish_s=schedule.last_end_ps / PS_PER_S,
-            sent_s=int(self._end_ps[timed].max(initial=0)) / PS_PER_S,
+            sent_s=int(schedule.stream_end_ps[timed].max(initial=0)) / PS_PER_S,
             busiest_s=float(busy_s.max(initial=0)),
             most_link_bytes=float(link_bytes.max(initial=0)),
-            most_link_edges=int(np.bincount(edges.links).max(initial=0)),
+            most_link_edges=int(link_edges.max(initial=0)),
             links=links.tobytes(),
             avoid_links=[
                 int(k) for k in workload.avoid_links if topology.rate[k] > DEAD_BYTES_PER_S
@@ -197,7 +203,7 @@ class SliceCutter:
             relayed=bool(self._relay_credit),
             long_trip_s=2 * long_ps / PS_PER_S,
             pass_size=pass_size,
-            most_passes=max(MAX_PASS_EDGES // max(most_edges, 1), 1),
+            most_passes=max(MAX_PASS_EDGES // most_edges, 1),
             domains=list(workload.domains) if workload.experts else [],
             sum_room_bytes=_sum_room_bytes(workload),
         )
@@ -309,14 +315,17 @@ class SliceCutter:
         rows["peer"] = self._position[peers[chosen]]
         if len(chosen) < WIDE_HOSTS or np.bincount(rows["peer"]).max() > 1:
             paths, number = self._distinct_paths
-            own = np.unique(number := number[chosen])
+            own = np.sort(number := number[chosen])
+            own = np.concatenate([own[:1], own[1:][own[1:] != own[:-1]]])  # sooner than `unique`
             paths, rows["path"] = paths[own], own.searchsorted(number)
         else:  # each has its own peer, and so its own path
             paths, rows["path"] = self._paths(chosen), np.arange(len(chosen))
         links, hops = paths[on_path := paths != -1], on_path.sum(axis=1, dtype=np.int32)
-        if not edges.is_tied:
-            return PackedEdges(rows.tobytes(), hops.tobytes(), links.tobytes())
-        first, legs, paid = edges.send_start[chosen], edges.legs[chosen], links >= 0
-        spans = edges.spans[ranges(first, legs)] if len(edges.spans) else edges.spans
-        table = rows, hops, np.where(paid, links, -2 - links), edges.knots[chosen], paid, spans
-        return PackedEdges(*(column.tobytes() for column in table))
+        table = PackedEdges(rows.tobytes(), hops.tobytes(), links.tobytes())
+        table.repeats, table.period_ps = self._repeats, self._schedule.period_ps
+        if edges.is_tied:
+            first, legs, paid = edges.send_start[chosen], edges.legs[chosen], links >= 0
+            spans = edges.spans[ranges(first, legs)] if len(edges.spans) else edges.spans
+            table.links, table.paid = np.where(paid, links, -2 - links).tobytes(), paid.tobytes()
+            table.knots, table.spans = edges.knots[chosen].tobytes(), spans.tobytes()
+        return table

@@ -5,15 +5,10 @@ from __future__ import annotations
 import numpy as np
 
 from timeweave.model.schedule import Schedule
-from timeweave.protocol.slices import KNOT
+from timeweave.protocol.slices import KNOT, ranges
 from timeweave.pump.tables import HEADER_BYTES, LANE_BYTES, MAX_HOPS, SPAN
 
 MOST_TIED = 128  # edges: as many frames as the pump writes at once
-
-
-def ranges(starts: np.ndarray, counts: np.ndarray) -> np.ndarray:
-    """The concatenation of range(start, start + count) for each pair."""
-    return np.repeat(starts - np.cumsum(counts) + counts, counts) + np.arange(counts.sum())
 
 
 def _runs(goes_on: np.ndarray) -> tuple[np.ndarray, np.ndarray]:

@@ -4,6 +4,9 @@ Agents see a schedule as edges. An edge takes a chunk from one host that works o
 along a path: one route, or several joined at relays that only forward. In an all-to-all a chunk
 has one edge, from origin to target. In the other collectives edges join the job's hosts.
 Those that share a send, because an outside host copies or sums, are tied: they travel as one there.
+
+If a schedule repeats, all pieces of a chunk are one edge. But room for a partial sum is granted for
+a whole edge. So a reduce-scatter's slice holds one period, and the agent lists its pieces.
 """
 
 from __future__ import annotations
@@ -15,6 +18,8 @@ import msgspec
 import numpy as np
 
 from timeweave.errors import TimeweaveError
+from timeweave.model.schedule import pieces_of
+from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Collective
 from timeweave.pump.tables import SPAN
 
@@ -50,22 +55,49 @@ KNOT = np.dtype(
 )
 
 
+def ranges(starts: np.ndarray, counts: np.ndarray) -> np.ndarray:
+    """The concatenation of range(start, start + count) for each pair."""
+    return np.repeat(starts - np.cumsum(counts) + counts, counts) + np.arange(counts.sum())
+
+
 def is_tree(version: str) -> bool:
     return version.startswith(TREE)
 
 
 class PackedEdges(msgspec.Struct):
-    rows: bytes  # EDGE, in the order that they end
+    rows: bytes  # EDGE, in the order that they end, within each period
     hops: bytes  # int32: the length of each distinct path
     links: bytes  # int32: those paths end to end
     # The rest are empty in a schedule with no ties.
     knots: bytes = b""  # KNOT, for each row
     paid: bytes = b""  # bool, for each of `links`: whether its path's edges pay for it
     spans: bytes = b""  # SPAN, for each leg of each row of a reduce-scatter
+    # With repeats, each row has a whole chunk and the times of its first piece.
+    repeats: int = 1
+    period_ps: int = 0
+
+
+def _piece_by_piece(packed: PackedEdges) -> PackedEdges:
+    """A row for each piece that has any bytes. Tied rows have one chunk, and so stay together."""
+    once, knots = np.frombuffer(packed.rows, EDGE), np.frombuffer(packed.knots, KNOT)
+    pieces = pieces_of(once["length"], packed.repeats)
+    row, turn, offset, length = pieces[:, np.argsort(pieces[1], kind="stable")]
+    rows = once.take(row)
+    rows["chunk"] = rows["chunk"] * packed.repeats + turn
+    rows["offset"], rows["length"] = rows["offset"] + offset, length
+    for time in "start_s", "sent_s", "end_s":  # exactly, since room is reused as it is freed
+        rows[time] = (np.rint(rows[time] * PS_PER_S) + turn * packed.period_ps) / PS_PER_S
+    listed = PackedEdges(rows.tobytes(), packed.hops, packed.links, paid=packed.paid)
+    if len(knots):
+        legs, spans = knots["legs"], np.frombuffer(packed.spans, SPAN)
+        listed.knots = knots[row].tobytes()
+        listed.spans = spans[ranges((legs.cumsum() - legs)[row], legs[row])].tobytes()
+    return listed
 
 
 class Edges:
     def __init__(self, packed: PackedEdges) -> None:
+        packed = _piece_by_piece(packed) if packed.repeats > 1 else packed
         self.packed, self.rows = packed.rows, np.frombuffer(packed.rows, EDGE)
         self._hops = np.frombuffer(packed.hops, np.int32)
         self.links = np.frombuffer(packed.links, np.int32)

@@ -34,13 +34,13 @@ class Slices:
         return self._cuts[version]
 
     async def get(self, version: str, host: str) -> bytes:
-        """Compressed with Zstandard, in one frame or two."""
+        """Compressed with Zstandard, in two frames."""
         slices = await asyncio.shield(self.prepare(version))
         if host not in slices:  # it has nothing to do, so it rarely asks
             slices = await self._run(tasks.Cut(await self._blobs.get(version), version, host=host))
         if host not in slices:
             raise Refused(f"version {version} has no host {host!r}", 404)
-        return slices.get(tasks.SHARED, b"") + slices[host]
+        return slices[tasks.SHARED] + slices[host]
 
     async def _cut(self, version: str, done: dict[str, bytes] | None) -> dict[str, bytes]:
         return done or await self._run(tasks.Cut(await self._blobs.get(version), version))

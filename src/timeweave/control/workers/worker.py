@@ -41,14 +41,12 @@ from timeweave.model.workload import WIDE_HOSTS, Workload
 from timeweave.plan import api, warm
 from timeweave.plan.forest.cutting import is_wide
 from timeweave.plan.options import Options
-from timeweave.protocol.cutter import DEAD_BYTES_PER_S, SliceCutter, as_agents_run_it
+from timeweave.protocol.cutter import DEAD_BYTES_PER_S, SliceCutter, listed_repeats
 from timeweave.verify import Verdict, verify
 from timeweave.verify.capacity import RATE_SLACK
 
 log = logging.getLogger("timeweave.control.workers.worker")
 
-# A summary lists every link in use. A larger one than this is compressed once for all its slices.
-SHARED_FROM_BYTES = 64 << 10
 PACKED_AHEAD_SENDS = 200_000
 PACKING_THREADS = 3  # that compress many slices as fast as one thread cuts them
 
@@ -222,7 +220,7 @@ def _verified_on(schedule: Schedule, cluster: Topology) -> Facts:
         verify(replace(schedule, workload=replace(schedule.workload, topology=cluster)))
     except InvalidSchedule as error:
         raise InputError(f"the schedule is not valid on this cluster: {error}") from None
-    as_agents_run_it(schedule)
+    listed_repeats(schedule)
     return facts_of(schedule, verdict, schedule.workload.topology.relay_buffer)
 
 
@@ -231,13 +229,12 @@ def _slices(schedule: Schedule, task: tasks.Cut) -> dict[str, bytes]:
     hosts = cutter.involved
     if task.host:
         hosts = [index for index, host in enumerate(topology.hosts) if host.name == task.host]
-    shared = cutter.shared_bytes if cutter.shared_bytes > SHARED_FROM_BYTES and hosts else 0
-    names, parts = [topology.names[it] for it in hosts], (cutter.cut(it)[shared:] for it in hosts)
-    if not shared and len(hosts) < WIDE_HOSTS:
-        return dict(zip(names, map(compress, parts), strict=True))
+    shared, names = cutter.shared_bytes, [topology.names[it] for it in hosts]
+    parts = (cutter.cut(it)[shared:] for it in hosts)
     with ThreadPoolExecutor(min(PACKING_THREADS, cores())) as threads:
-        slices = dict(zip(names, threads.map(compress, parts), strict=True))
-    return slices | {tasks.SHARED: compress(cutter.cut(hosts[0])[:shared])} if shared else slices
+        packed = (threads.map if len(hosts) >= WIDE_HOSTS else map)(compress, parts)
+        slices = dict(zip(names, packed, strict=True))
+    return slices | {tasks.SHARED: compress(cutter.cut(cutter.involved[0])[:shared])}
 
 
 def prepare(task: tasks.Prepare) -> None:

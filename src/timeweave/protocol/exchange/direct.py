@@ -61,8 +61,9 @@ def positions_in(roster: Roster, whole: Summary) -> np.ndarray:
 
 
 def with_paths(rows: np.ndarray, paths: list[Path]) -> PackedEdges:
-    hops, links = [len(path) for path in paths], [link for path in paths for link in path]
-    return PackedEdges(rows.tobytes(), *(np.array(it, np.int32).tobytes() for it in (hops, links)))
+    hops = np.array([len(path) for path in paths], np.int32)
+    links = np.array([link for path in paths for link in path], np.int32)
+    return PackedEdges(rows.tobytes(), hops.tobytes(), links.tobytes())
 
 
 def adapt(whole: Slice, roster: Roster, name: str) -> Slice:

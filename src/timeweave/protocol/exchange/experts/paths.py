@@ -7,9 +7,8 @@ from array import array
 
 import numpy as np
 
-from timeweave.protocol.edges import ranges
 from timeweave.protocol.exchange.experts.layout import native
-from timeweave.protocol.slices import Slice
+from timeweave.protocol.slices import Slice, ranges
 from timeweave.pump.tables import HEADER_BYTES
 
 LEAST_WEIGHT = 0.01  # of an idle link, beside 1 for the busiest
