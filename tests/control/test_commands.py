@@ -5,6 +5,7 @@ import logging
 import stat
 import subprocess
 import sys
+import time
 from dataclasses import replace
 
 import numpy as np
@@ -133,6 +134,25 @@ def test_unused_versions_that_nobody_was_given_do_not_pile_up(service, monkeypat
     assert service.settle()["b"].history == given
     service.command("schedule", "collect", *given[:3])
     assert service.settle()["b"].history == given[-3:]
+
+
+def test_an_ended_groups_versions_stay_for_its_survivors(service, monkeypatch):
+    monkeypatch.setattr(versions, "KEPT_REPLANS", (0, 1 << 30))
+    monkeypatch.setattr(leader, "TRIM_EVERY_S", 1.0)
+    root = service.root("a", service.hosts[:3], PlanKey("all-to-all", 3 * SIZE))
+    outdated = root.next_version()
+    root.keys = [PlanKey("all-to-all", 6 * SIZE)]
+    root.sync()
+    service.settle()
+    root.in_use = [last := root.sync().assignments[0].version]
+    root.sync()
+    root.leave()
+    other = service.root("b", service.hosts[4:6], PlanKey("all-to-all", SIZE))
+    unused = {outdated, other.next_version()}
+    other.leave()
+    while unused & {entry["version"] for entry in service.command("schedule", "list")}:
+        time.sleep(0.1)
+    assert service.schedule(last).workload.size == 6 * SIZE
 
 
 @pytest.mark.parametrize(

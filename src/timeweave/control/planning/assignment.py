@@ -14,7 +14,7 @@ from functools import cached_property
 from typing import Final, TypeVar
 
 import numpy as np
-from cachetools import LRUCache
+from cachetools import LRUCache, TTLCache
 from msgspec.structs import replace
 
 from timeweave.control.groups.coordinators import Coordinators, Footprint
@@ -36,6 +36,8 @@ from timeweave.remote.messages import GroupOrders, PlanKey
 
 MAX_HISTORY = 32
 MAX_LINES = 4096
+# Survivors start on the versions of a group that has ended. A job of 4,096 hosts leaves thousands.
+MOST_BEQUEATHED, BEQUEATHED_FOR_S = 8192, 3600.0
 ANY_CALL = PlanKey("all-to-all", 1, varying=True, direct=True)
 
 K = TypeVar("K")
@@ -88,6 +90,7 @@ class Assignments:
         self.rooted_at: dict[str, set[str]] = defaultdict(set)  # groups, by their root's host
         self.reaches = Reaches(cluster)
         self.division, self.coordinators = Division(0), Coordinators(catalog, cluster)
+        self.bequeathed: TTLCache[str, None] = TTLCache(MOST_BEQUEATHED, BEQUEATHED_FOR_S)
         self.reshared_s = 0.0  # when the division of links last changed
         self.job_changed, self.orders_changed = Signals(), Signals()  # by job; by root's host
 
@@ -357,6 +360,7 @@ class Assignments:
         self._unplaced[name] = None
         group = self._groups.live.get(name)
         if group is None:
+            self.bequeathed.update(dict.fromkeys(before.group.in_use if before else ()))
             return
         job, demands = self.demands_of(group)
         self.active.setdefault(job, ActiveJob()).groups.add(name)

@@ -128,8 +128,11 @@ class Versions:
         (acknowledged, replans), doomed = self._unused(), []
         self._may_be_full = self._is_full(acknowledged)
         count, room_bytes = KEPT_REPLANS
-        for plan in sorted(replans, key=lambda it: it.published_at, reverse=True):
-            count, room_bytes = count - 1, room_bytes - plan.size_bytes
+        bequeathed = set(self._planning.assignments.bequeathed)
+        replans.sort(key=lambda it: (it.version in bequeathed, it.published_at), reverse=True)
+        for plan in replans:
+            count -= plan.version not in bequeathed
+            room_bytes -= plan.size_bytes
             if min(count, room_bytes) < 0:
                 doomed.append(plan.version)
         self._delete(doomed)
