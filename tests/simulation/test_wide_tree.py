@@ -1,10 +1,11 @@
-"""A wide group's short all-gathers and reduce-scatters need no plan, and few connections."""
+"""A wide group's short calls need no plan, and few connections."""
 
 from __future__ import annotations
 
 from dataclasses import replace
 from functools import partial
 from random import Random
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -44,7 +45,7 @@ def small_trees(monkeypatch):
 class TreeJob(Job):
     def expected(self, step):
         """Each host adds its children's sums to its own ranks', in order."""
-        if self.workload.collective == "all-gather" or not is_tree(step.version):
+        if self.workload.collective != "reduce-scatter" or not is_tree(step.version):
             return super().expected(step)
         sums, members = Summation(self.dtype, step.op, self.size), self.membership.members
         parents = tree.tree_of(len(members))[0]
@@ -127,6 +128,38 @@ def test_a_kind_gets_its_own_plan_once_the_tree_has_lost_as_long():
     job = start("all-gather", 80, lambda _: 64, topology=RACKS.with_rates(RACKS.rate / 100))
     assert not any(finish(job))
     assert is_tree(job.steps[0].version) and job.steps[79].version == "planned"
+
+
+@pytest.fixture
+def no_direct_schedule(monkeypatch):
+    monkeypatch.setattr(limits, "MOST_DIRECT_HOSTS", 3)
+
+
+@pytest.mark.parametrize("routing", ["static", "ecmp"])
+@pytest.mark.parametrize("counts", ["even", "from one rank", "any"])
+def test_short_all_to_alls_ask_for_no_plan_if_there_is_no_direct_one(
+    no_direct_schedule, counts, routing
+):
+    def shape(step):
+        sizes = np.random.default_rng(step).integers(0, 90, (job.size, job.size))
+        sizes[1:] *= counts == "any"
+        return (0, 1, 37, 37, 37, 37, 400)[step] if counts == "even" else sizes
+
+    job = start("all-to-all", 7, shape, topology=replace(RACKS, routing=routing), dtype="uint8")
+    job.network.factor[np.flatnonzero(RACKS.tail >= len(RACKS.hosts))[-1]] = 0
+    assert not any(finish(job))
+    assert all(is_tree(step.version) and not step.fallback for step in job.steps.values())
+    assert not job.network.controller.asked
+
+
+def test_a_long_all_to_all_is_a_fallback_until_its_plan_comes(no_direct_schedule):
+    job = start("all-to-all", 12, lambda _: 1 << 13, skew_s=1)
+    controller = job.network.controller
+    planned, controller.current = controller.current, SimpleNamespace(name="")
+    job.network.at(9, partial(controller.publish, planned))
+    assert not any(finish(job))
+    assert is_tree(job.steps[0].version) and job.steps[0].fallback
+    assert job.steps[11].version == "planned" and not job.steps[11].fallback
 
 
 def damaged(rows: np.ndarray, column: str, change: int) -> np.ndarray:

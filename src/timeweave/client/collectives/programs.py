@@ -24,6 +24,7 @@ from timeweave.client.buffers.scratch import Scratch
 from timeweave.errors import InputError
 from timeweave.model.routing import TokenKind
 from timeweave.model.workload import Collective
+from timeweave.protocol.agree.limits import TREE_BYTES_A_RANK
 from timeweave.protocol.sums import Summation
 
 ONE_STEP_BYTES = 1 << 14  # up to this much in all, gathering everything beats a second step
@@ -211,7 +212,10 @@ class Compiler:
         arguments.check_sizes("out", self._outs, elements, "an all-reduce")
         self._label = f"all_reduce of {elements} elements"  # padding could hide unequal lengths
         whole_bytes = self._datas[0].nbytes * self._size
-        if whole_bytes <= ONE_STEP_BYTES * (PAIR_ALLOWANCE if self._size == 2 else 1):
+        most_bytes = ONE_STEP_BYTES * (PAIR_ALLOWANCE if self._size == 2 else 1)
+        if self._needs_order(reproducible) and self._size > MANY_RANKS:  # or every pair would talk
+            most_bytes = TREE_BYTES_A_RANK * self._size
+        if whole_bytes <= most_bytes:
             self._label += f", {op}"
             wholes = self._take(whole_bytes)
             then = self._summing(wholes, self._outputs(staged=True), op, reproducible)

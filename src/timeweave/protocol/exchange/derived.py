@@ -59,6 +59,7 @@ def verify_tree(part: Slice, parents: np.ndarray, me: int, fabric: Fabric) -> No
     Every host checks the same whole tree, and then its own edges. Each of those parts the ranks in
     two. In an all-gather, either side sends its own shards. In a reduce-scatter, a sum of every
     shard goes towards the first host, and the results for the far side come back.
+    An all-to-all must have no edge, so that each stream travels whole, once.
     """
 
     def insist(holds: object, problem: str) -> None:
@@ -68,6 +69,9 @@ def verify_tree(part: Slice, parents: np.ndarray, me: int, fabric: Fabric) -> No
     summary, places, table = part.summary, np.arange(len(parents)), fabric.table
     is_rooted = parents[0] < 0 and np.all(((parents >= 0) & (parents < places))[1:])
     insist(len(parents) == len(summary.hosts) and is_rooted, "is no tree of the group's hosts")
+    if summary.collective == "all-to-all":
+        insist(not len(part.sends.rows) + len(part.receives.rows), "splits a stream")
+        return
     # The neighbour through which each host, and then each rank, is reached from here.
     via, above = np.where(places == me, me, parents[me]), places
     while (above > me).any():

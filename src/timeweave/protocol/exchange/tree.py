@@ -1,10 +1,13 @@
-"""The schedule of a wide group's short all-gathers and reduce-scatters, which needs no planner.
+"""The schedule of a wide group's short calls, which needs no planner.
 
 A plan of every pair is quadratic, and so are its connections. Here the hosts form one tree, whose
 subtrees are runs of consecutive hosts, and so ranges of a buffer. Shards or sums go up to the first
 host, and results come down. Each agent makes its own slice, and `derived` verifies it.
 
 A slice's edges are ranges of ranks: it is planned for one byte a rank.
+
+An all-to-all would gain nothing from the tree, so its slice has no edges. Each pair's bytes then go
+whole, on a path that their sender finds when it first has any. A sparse call opens few connections.
 """
 
 from __future__ import annotations
@@ -105,27 +108,32 @@ def _rows(spans: list[Span], roster: Roster) -> np.ndarray:
 def tree_slice(roster: Roster, fabric: Fabric, name: str, penalties: Penalties) -> Slice:
     """Raises CollectiveError if no path leads to a neighbour."""
     collective: Collective = name.split("@")[1]  # type: ignore[assignment]
-    spans = _spans(len(roster.hosts), roster.me, collective)
-    sends, receives = (_rows(each, roster) for each in spans)
+    is_pairwise, nodes = collective == "all-to-all", _nodes(roster, fabric)
+    sends, receives = np.zeros((2, 0), EDGE)
+    if not is_pairwise:
+        spans = _spans(len(roster.hosts), roster.me, collective)
+        sends, receives = (_rows(each, roster) for each in spans)
     peers, sends["path"] = np.unique(sends["peer"], return_inverse=True)
-    nodes, paths = _nodes(roster, fabric), list[Path]()
+    paths = list[Path]()
     for peer in peers.tolist():
         if not (path := fabric.find(nodes[roster.me], nodes[peer], penalties, 0)):
             raise CollectiveError(f"no path leads to host {roster.hosts[peer]}")
         paths.append(path)
 
-    most_bytes = (tuning.TREE_FANOUT + 1) * roster.size
+    ranks = np.diff(roster.firsts).tolist()
+    buffers = max(ranks) if is_pairwise else tuning.TREE_FANOUT + 1  # that cross a port
+    most_bytes = buffers * roster.size
     links = np.zeros(len(used := sorted({link for path in paths for link in path})), LINK)
     links["link"], links["bytes_per_s"] = used, fabric.topology.rate[used]
     links["bytes"], links["senders"] = most_bytes, tuning.TREE_FANOUT
-    finish_s = seconds_a_byte(roster, fabric) * roster.size
+    finish_s = seconds_a_byte(roster, fabric) * most_bytes / (tuning.TREE_FANOUT + 1)
     summary = Summary(
         version=name,
         fallback=False,
         wiring=fabric.topology.wiring,
         collective=collective,
         hosts=roster.hosts,
-        ranks=np.diff(roster.firsts).tolist(),
+        ranks=ranks,
         size=roster.size,
         from_matrix=False,
         frame_bytes=tuning.SHARED_FRAME_BYTES,
@@ -133,7 +141,7 @@ def tree_slice(roster: Roster, fabric: Fabric, name: str, penalties: Penalties) 
         sent_s=finish_s,
         busiest_s=finish_s / _levels(len(nodes)),
         most_link_bytes=most_bytes,
-        most_link_edges=2 * tuning.TREE_FANOUT,
+        most_link_edges=len(nodes) if is_pairwise else 2 * tuning.TREE_FANOUT,
         links=links.tobytes(),
         avoid_links=[],
         no_relay=[],

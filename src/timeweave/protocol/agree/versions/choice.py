@@ -9,6 +9,8 @@ only when they have taken as long as planning one would. Other calls borrow it i
 
 A wide group's short all-gathers and reduce-scatters run on a `tree` instead, which needs no plan.
 They wait only for the controllers to say that the job has no schedule or limits for them.
+So do the short all-to-alls of a group that is too wide for a direct schedule, and its long ones
+borrow that version.
 
 A group that has just lost ranks starts on the all-to-alls that it had, as fallbacks: see `trimmed`.
 """
@@ -222,11 +224,16 @@ class Versions:
         return {
             "all-gather": most,
             "reduce-scatter": min(most, tree.most_sum_bytes(roster, fabric)),
+            "all-to-all": most * (len(roster.hosts) > limits.MOST_DIRECT_HOSTS),
         }
+
+    def _may_take_tree(self, key: PlanKey) -> bool:
+        is_barred = key.experts or self._steering.has_limits
+        return not is_barred and bool(self._most_tree_bytes.get(key.collective))
 
     def _suits_tree(self, key: PlanKey) -> bool:
         """As far as the controllers have spoken."""
-        if key.size > self._most_tree_bytes.get(key.collective, 0) or self._steering.has_limits:
+        if not self._may_take_tree(key) or key.size > self._most_tree_bytes[key.collective]:
             return False
         return not any(outline.serves(key) for outline in _outlines(self._steering, self._roster))
 
@@ -377,8 +384,12 @@ class Versions:
 
         if usable:
             return self._revise({key: min(usable, key=distance).version}, lent=True)
-        return DIRECT_KEY in active and self._revise(
-            {key: use_of(active[DIRECT_KEY], self._roster, wanted.collective)}, lent=True
+        if DIRECT_KEY in active:
+            direct = use_of(active[DIRECT_KEY], self._roster, wanted.collective)
+            return self._revise({key: direct}, lent=True)
+        is_pairwise = wanted.collective == "all-to-all" and self._may_take_tree(wanted)
+        return is_pairwise and self._revise(
+            {key: tree.tree_name(self._roster, wanted.collective)}, lent=True
         )
 
     def _may_fit_job(self, key: PlanKey) -> bool:
