@@ -10,7 +10,6 @@ dispatch and its combine in the plain client, with rows of 4 KiB that go to two 
 
 from __future__ import annotations
 
-import json
 import sys
 import tempfile
 import time
@@ -22,7 +21,6 @@ import click
 import numpy as np
 
 from benchmarks.unshaped import star
-from timeweave.bench.table import align
 from timeweave.model.units import parse_size
 from timeweave.testbed import api
 
@@ -94,7 +92,7 @@ def median_s(ways: list[Turn], count: int, turns: int, gap_s: float) -> list[flo
     return taken_s[WARM_UP_TURNS:].median(dim=0).values.tolist()
 
 
-def be_rank(sizes: list[int], shared: bool, turns: int, gap_s: float, path: str) -> None:
+def be_rank(sizes: tuple[str, ...], shared: bool, turns: int, gap_s: float) -> None:
     import torch
     import torch.distributed as dist
 
@@ -103,15 +101,16 @@ def be_rank(sizes: list[int], shared: bool, turns: int, gap_s: float, path: str)
     dist.init_process_group("timeweave")
     world, gloo = dist.group.WORLD, dist.new_group(backend="gloo")
     ways = [(world, torch.empty), (gloo, torch.empty), *([(world, ours.empty)] if shared else [])]
-    rows = []
-    for size in sizes:
+    for text in sizes:
+        size = parse_size(text)
         timing = max(min(TURN_BYTES // size, MOST_CALLS), 1), turns, gap_s
-        each = ([collective(name, size // 4, *way) for way in ways] for name in CALLS)
-        rows.append([median_s(its, *timing) for its in each])
+        row = [
+            median_s([collective(name, size // 4, *way) for way in ways], *timing) for name in CALLS
+        ]
         if size <= 1 << 20:
-            rows[-1].append(median_s([experts(size // 4, world.timeweave)], *timing))
-    if not world.rank():
-        Path(path).write_text(json.dumps(rows))
+            row.append(median_s([experts(size // 4, world.timeweave)], *timing))
+        if not world.rank():
+            show(str(world.size()), text, *map(cell, row))
     dist.destroy_process_group()
 
 
@@ -120,38 +119,36 @@ def cell(times_s: list[float]) -> str:
     return " ".join([f"{times_s[0] * 1e6:.0f}", *(f"{each / times_s[1]:.2f}" for each in ours_s)])
 
 
+def show(hosts: str, size: str, *cells: str) -> None:
+    print(f"{hosts:>5} {size:>7}", *(f"{each:>18}" for each in cells), flush=True)
+
+
 @click.command(help=__doc__)
 @click.argument("sizes", nargs=-1)
 @click.option("--hosts", "counts", multiple=True, type=click.IntRange(2), default=[4, 8])
 @click.option("--shared", is_flag=True, help="Time tensors in shared memory too.")
 @click.option("--turns", default=5)
 @click.option("--gap-ms", default=0.0, help="From one call's start to the next's.")
-@click.option("--as-rank", hidden=True)
+@click.option("--as-rank", is_flag=True, hidden=True)
 def main(
     sizes: tuple[str, ...],
     counts: tuple[int, ...],
     shared: bool,
     turns: int,
     gap_ms: float,
-    as_rank: str | None,
+    as_rank: bool,
 ) -> None:
     sizes = sizes or SIZES
     if as_rank:
-        be_rank([*map(parse_size, sizes)], shared, turns, gap_ms / 1e3, as_rank)
+        be_rank(sizes, shared, turns, gap_ms / 1e3)
         return
-    table = [
-        ("hosts", "size", "all-to-all", "all-gather", "reduce-scatter", "all-reduce", "experts")
-    ]
+    show("hosts", "size", "all-to-all", "all-gather", "reduce-scatter", "all-reduce", "experts")
     for count in counts:
         with tempfile.TemporaryDirectory() as folder:
-            path = Path(folder, "report.json")
-            command = [sys.executable, "-m", __spec__.name, *sys.argv[1:], f"--as-rank={path}"]
+            command = [sys.executable, "-m", __spec__.name, *sys.argv[1:], "--as-rank"]
             with api.up(star(count), Path(folder, "state"), shaped=False) as bed:
                 if any(bed.launch(command, env={"OMP_NUM_THREADS": "1"}).wait(3600).values()):
                     raise click.ClickException("a rank failed")
-            for size, row in zip(sizes, json.loads(path.read_text()), strict=True):
-                table.append((str(count), size, *map(cell, row), "")[: len(table[0])])
-    click.echo(align(table))
 
 
 if __name__ == "__main__":
