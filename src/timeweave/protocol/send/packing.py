@@ -28,6 +28,7 @@ BETWEEN_STEPS, WITHIN_A_STEP = 0.004, 0.03  # only by more than these shares of 
 SAMPLE_BYTES, SAMPLE_SHARE = 1 << 20, 1 / 8  # and after the lesser of these, of a host's step
 NEAR_PLAN = 0.7  # of the planned speed, either way; beyond it the plan cannot say what limits steps
 LAGGING = 0.5  # of frames' round trips: hosts that take more of them are short of processor time
+HOST_BOUND = 3  # times its planned time: such a lagging step varies too much to end a rest
 JUDGED_STEPS = 3  # in a row that packing did not speed up, before it rests
 LEAST_GAIN = 1.03  # that it must have had over the plain steps of that rest, to end it early
 FIRST_REST_STEPS, MOST_REST_STEPS = 64, 4096  # a try can cost a third of each step that is judged
@@ -120,9 +121,10 @@ class Packing:
         if step == self._judged_step:  # by its first instalment
             return
         self._judged_step = step
+        lagging = progress.lags_s > LAGGING * progress.trips_s
         if packed:
-            self._judge_packed(step, over_planned, progress.lags_s > LAGGING * progress.trips_s)
-        elif len(self._times) < JUDGED_STEPS:
+            self._judge_packed(step, over_planned, lagging)
+        elif len(self._times) < JUDGED_STEPS and not (lagging and over_planned > HOST_BOUND):
             self._judge_plain(step, over_planned)
         if step + 1 == self._resumes_at:
             self._times = []
