@@ -10,6 +10,7 @@ LIMITS = Limits(
     spare_bytes=16 << 20,  # of buffers that wait to be used again
     shared_job_bytes=24 << 10,  # a job from this size is worth another thread's wake-up
     turn_bytes=256 << 10,  # read or written for one turn of the lock; more would leave the cache
+    burst_bytes=300 << 10,  # of frames in one write or read, where the processor limits a step
     least_wake_bytes=24 << 10,  # so much of a frame is awaited with one wake-up
     most_wake_bytes=256 << 10,  # and no more, lest the socket's buffer fill first
     peeked_bytes=16 << 10,  # TCP would answer such a frame with a packet of its own

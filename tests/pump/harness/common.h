@@ -45,7 +45,7 @@ static inline uint64_t hash(const void *bytes, size_t length, uint64_t seed) {
 }
 
 static inline Limits limits_with(int64_t early_room_bytes) {
-    return (Limits){early_room_bytes, 1 << 20, 24 << 10, 256 << 10, 24 << 10, 256 << 10, 16 << 10, 4 << 10,
+    return (Limits){early_room_bytes, 1 << 20, 24 << 10, 256 << 10, 300 << 10, 24 << 10, 256 << 10, 16 << 10, 4 << 10,
                     50e-6, 0.004, 0.05, 300e-6, 20e-6, 40e-6, 3, 100e-6, 0.5};
 }
 

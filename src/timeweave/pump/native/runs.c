@@ -248,6 +248,7 @@ Run *pump_start(Pump *pump, Program *program, Net *net, const Start *start, uint
     review(pump, run);
     if (start->flags & WIDE) {
         pump->wide_runs++;
+        if (pump->most_threads) sends_chain(run);
         add_threads(pump, pump->most_threads);
     }
     run->starting = true;
