@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 NO_LINK = LOOSE = STRANDED = -1
-ROWS = 4
+ROWS = 14
 PLANT, IMPROVE = range(2)
 
 

@@ -53,7 +53,7 @@ class Descent:
             price, soft_s = search.mean_price.copy(), search.usual_s
             self._polish()
             if not self._is_near() and soft_s > self._aim_s * (1 + self._goal) / 2:
-                self._prove(price, tuning.PRICE_STEPS * bool(turn))
+                self._prove(price, tuning.PRICE_STEPS * search.shape.is_free)
             self._keep()
             log.debug("round %d: %.6g s over %.6g s", turn, search.time_s, self._proof.bound_s)
             if turn and self.finish_s / self._proof.bound_s > tuning.STALLED * before:
@@ -79,6 +79,8 @@ class Descent:
         while sharpness < tuning.MIXING_SHARPNESS and not self._is_done():
             before_s = search.usual_s
             self._step(sharpness)
+            if search.shape.is_free and search.time_s > (1 + 1 / sharpness) * search.usual_s:
+                search.refine(0.5 / sharpness, growth=tuning.PEAKS_GROWTH)
             gain = abs(1 - search.usual_s / before_s) * (search.usual_s > self._aim_s)
             if gain < tuning.SETTLED / sharpness or self._progress() > until:
                 if search.usual_s > tuning.TOO_FULL * self._aim_s and not has_guests:

@@ -72,9 +72,12 @@ class Proof:
 
     def try_prices(self, price: np.ndarray, enough_s: float, steps: Sequence[int] = ()) -> None:
         """A flow's own prices, rounded to 0 or 1 and then to these steps, to remove their noise."""
-        usual = _usual(price, self._shared.rate)
-        self.try_each(((price > part * usual) * 1.0 for part in tuning.PRICED_FROM), enough_s)
-        self.try_each((np.rint(price / usual * count) for count in steps), enough_s)
+        price = price / _usual(price, self._shared.rate)
+        pooled = self._pooled(price)
+        self.try_each(
+            ((it > part) * 1.0 for part in tuning.PRICED_FROM for it in (pooled, price)), enough_s
+        )
+        self.try_each((np.rint(pooled * count) for count in steps), enough_s)
 
     def try_classes(self, price: np.ndarray, enough_s: float) -> None:
         """Round a flow's prices to 0 or 1, and then change them a class of links at a time.
@@ -108,6 +111,18 @@ class Proof:
             if self.bound_s >= enough_s or self._options.leaving(self.reserve_s).expired():
                 return
             self._tried_s(price)
+
+    def _pooled(self, price: np.ndarray) -> np.ndarray:
+        """All ports of a leaf get their mean price, each way. Any tree would take the cheapest."""
+        topology, rate = self._shared.topology, self._shared.rate
+        tail, head = (
+            np.where(it < len(topology.hosts), -1, it) for it in (topology.tail, topology.head)
+        )
+        key = np.where(
+            (tail < 0) != (head < 0), tail - head, len(topology.names) + 1 + np.arange(len(rate))
+        )
+        own = np.unique(key, return_inverse=True)[1]
+        return (np.bincount(own, price * rate) / np.bincount(own, rate).clip(1e-9))[own]
 
     def _tried_s(self, price: np.ndarray) -> float:
         """What it proves, or zero if the time is up. It is kept if it is the best."""

@@ -48,6 +48,7 @@ def sown(
         layer = layers.of_call[number]
         is_pair, members = workload.collective == "all-to-all", len(workload.hosts)
         seats = int(np.clip(0 if is_pair else members // 2, *tuning.SEATS)) * shape.has_guests
+        seats = tuning.FIRST_SEATS if shape.is_free else seats
         new = np.arange(stop - start)
         if previous:
             new = _inherit(strands, number, place, previous, shape.guests, seats)

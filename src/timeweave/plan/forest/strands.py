@@ -137,6 +137,11 @@ class Strands:
         wider = self._duplicate(chosen, nodes)
         self._records[chosen] = self._records[wider]
         self.count -= len(chosen)
+        if self.nodes > 1.25 * (nodes := self.records["nodes"]).sum():  # the rest are unused
+            kept = _ranges(self.records["first"], nodes)
+            for column in self.host, self.parent, self.passes_on, self.routes:
+                column[: len(kept)] = column.take(kept, axis=0)
+            self.records["first"], self.nodes = offsets_of(nodes)[:-1], len(kept)
 
     def snapshot(self) -> Strands:
         """A copy that later changes leave alone."""
@@ -161,10 +166,7 @@ class Strands:
         first = self._records["first"][added]
         self._records[added] = old
         self._records["first"][added], self._records["nodes"][added] = first, nodes
-        within = np.arange(old["nodes"].sum()) - np.repeat(
-            offsets_of(old["nodes"])[:-1], old["nodes"]
-        )
-        source, target = (np.repeat(it, old["nodes"]) + within for it in (old["first"], first))
+        source, target = (_ranges(it, old["nodes"]) for it in (old["first"], first))
         for column in self.host, self.parent, self.passes_on, self.routes:
             column[target] = column.take(source, axis=0)
         return added
@@ -194,3 +196,7 @@ class Strands:
         )
         by_node = {"host": self.host, "parent": self.parent, "passes_on": self.passes_on}
         self.forest.set(strands=self._records, routes=self.routes, **by_node)
+
+
+def _ranges(firsts: np.ndarray, counts: np.ndarray) -> np.ndarray:
+    return np.arange(counts.sum()) + np.repeat(firsts - offsets_of(counts)[:-1], counts)

@@ -38,13 +38,15 @@ MOST_NODES = 6_000_000  # beyond them, no strand is halved. Each takes about 40 
 CHEAP_NODES = 60_000, 800_000
 FIRST_PART = 1 / 6  # of a thin link, that a strand takes at first
 SEATS = 2, 8  # for guests: half as many as a tree has members, within these limits
+FIRST_SEATS = 2  # of a tree of any depth, which gets more as it needs them
+PEAKS_GROWTH = 0.01  # of the nodes in each pass, while a few links stand out above soft prices
 MOST_GRAINS = 4096
 PAIR_GRAINS, TREE_GRAINS, LEAST_GRAINS = 256, 1024, 4  # where pieces are restricted
 SPREAD_ROUTES = 8  # on each port, at most, over which a call whose counts vary starts
 MOST_TABLE_ENTRIES = 1 << 28  # beyond them, only some of the routes to each leaf are tried
 
 # Trees. Each hop after the first loses a period, and adds its latency to the whole step.
-FIRST_HOPS, REPEATS = 6, 2048  # each later round allows one more hop
+FIRST_HOPS, REPEATS = 8, 2048  # each later round allows one more hop
 LEAST_PIECE_BYTES, FINEST_PIECE_BYTES = 64, 16  # of a stream; the second is for tiny relay buffers
 SLOW = 1.05  # of the bound; a host whose ports would need longer for direct trees gets a deputy
 FLIGHT_PART = 0.001  # of the bound, by which a tree's latency may pass the planted trees' longest

@@ -15,7 +15,8 @@
 
 #define API __attribute__((visibility("default")))
 
-enum { NO_LINK = -1, LOOSE = -1, UNREACHED = 1 << 20, ROWS = 4 };
+enum { NO_LINK = -1, LOOSE = -1, UNREACHED = 1 << 20, ROWS = 14 };
+enum { UP, DOWN }; /* a host's ports: towards leaves, and from them */
 enum { NO_PATH = UINT8_MAX, NO_CHOICE = UINT16_MAX };
 
 typedef struct {

@@ -6,6 +6,13 @@
 #define DEEPER_GAIN 1.01
 #define GUEST_GAIN 1.03
 #define STEADY_GAIN 1.25
+#define SEAT_GAIN 1.5 /* a guest that finds no seat; few seats make each guest serve many nodes */
+
+/* The hosts of which the one with the cheapest port is tried as a parent, and as a guest. */
+enum { PARENT_DRAWS = 6, GUEST_DRAWS = 4 };
+/* A guest's own hop may cost so many times what its first child gains. It then looks for more
+ * children, until so many have gained nothing. */
+enum { PARTY_HOPE = 6, PARTY_MISSES = 4 };
 
 /* A node whose hop is off the links. A guest that served only this node may have left with it. */
 typedef struct {
@@ -54,6 +61,36 @@ static void dismiss_idle(const Tree *tree, int node) {
     }
 }
 
+static double port_price(const Lane *lane, int host, int side) {
+    Lists ports = lane->fabric->ports[side];
+    double least = INFINITY;
+    for (int at = count_of(ports, host); at--;) {
+        double price = lane->links[links_of(ports, host)[at]].price;
+        least = price < least ? price : least;
+    }
+    return least;
+}
+
+/* Of some guests and neighbours that could take the node, the one with the cheapest port. */
+static int draw_cheap_parent(const Tree *tree, const Cutting *cutting) {
+    Lane *lane = tree->lane;
+    int members = tree->strand->members, seats = tree->strand->nodes - members;
+    int node = cutting->node, best = cutting->above;
+    double least = INFINITY;
+    for (int turn = 0; turn < PARENT_DRAWS; turn++) {
+        int other = seats && turn & 1      ? members + draw(lane, seats)
+                    : is_guest(tree, node) ? draw(lane, members)
+                                           : draw_near(lane, node, members);
+        if (other == cutting->above || tree->parent[other] == LOOSE)
+            continue;
+        double price = port_price(lane, tree->host[other], tree->strand->is_summed ? DOWN : UP);
+        if (price < least && spare_flight_s(tree, depth_of(tree, other, cutting->top), 1,
+                                            tree->notes[node].height) >= 0)
+            least = price, best = other;
+    }
+    return best;
+}
+
 static int draw_parent(const Tree *tree, const Cutting *cutting, int turn) {
     Lane *lane = tree->lane;
     int members = tree->strand->members, node = cutting->node, above = cutting->above;
@@ -61,10 +98,12 @@ static int draw_parent(const Tree *tree, const Cutting *cutting, int turn) {
     case 2:
         return tree->parent[above];
     case 3:
-        return draw(lane, tree->strand->nodes);
     case 4:
+        return draw_cheap_parent(tree, cutting);
     case 5:
-        node = turn == 5 && !is_guest(tree, above) && draw(lane, 2) ? above : node;
+        return draw(lane, tree->strand->nodes);
+    case 6:
+        node = !is_guest(tree, above) && draw(lane, 2) ? above : node;
         return draw_near(lane, is_guest(tree, node) ? draw(lane, members) : node, members);
     default:
         return above;
@@ -86,7 +125,8 @@ static bool regraft(const Tree *tree, const Cutting *cutting) {
                       ? -cost_of(tree, route_of(tree, old), -1) / tree->notes[old].children
                       : 0;
     double least = cutting->saved * (drops_guest ? GUEST_GAIN : 1 / LEAST_GAIN);
-    for (int turn = 0; turn < (rules->is_levelling ? 2 : has_choice ? 6 : 3); turn++) {
+    int turns = rules->is_levelling ? 2 : has_choice ? 7 : 3;
+    for (int turn = turns > 3; turn < turns; turn++) {
         int other = draw_parent(tree, cutting, turn);
         Span depth = other == cutting->above ? cutting->depth : depth_of(tree, other, cutting->top);
         if (depth.hops == UNREACHED)
@@ -116,6 +156,10 @@ static bool regraft(const Tree *tree, const Cutting *cutting) {
     return true;
 }
 
+static double offer_twice(const Tree *tree, Hop hop, double least, int32_t *into) {
+    return offer(tree, hop, offer(tree, hop, least, into), into);
+}
+
 /* Route and book some hops into the rows from 1 on, if together they cost under `left`. The later
  * hops hang from the first, whose latency is taken from theirs. */
 static bool route_all(const Tree *tree, Hop *hops, int count, double left) {
@@ -123,7 +167,7 @@ static bool route_all(const Tree *tree, Hop *hops, int count, double left) {
         int32_t *row = row_of(tree, 1 + done);
         if (done)
             hops[done].most_latency_s -= latency_of(tree, row_of(tree, 1));
-        double cost = offer(tree, hops[done], offer(tree, hops[done], left, row), row);
+        double cost = offer_twice(tree, hops[done], left, row);
         if (cost >= left) {
             while (done)
                 book(tree, row_of(tree, done--), -1);
@@ -135,62 +179,123 @@ static bool route_all(const Tree *tree, Hop *hops, int count, double left) {
     return true;
 }
 
+/* Of some hosts near either end of the hop, or anywhere, the one with the cheapest ports. */
 static int draw_guest(const Tree *tree, const Cutting *cutting) {
     Lane *lane = tree->lane;
     const Rules *rules = lane->rules;
-    int mode = draw(lane, 4), count = (int)rules->guest_count;
-    int centre = rules->place[tree->host[mode & 1 ? cutting->node : cutting->above]];
-    return rules->order[mode < 2 ? draw_near(lane, centre, count) : draw(lane, count)];
+    int best = -1, count = (int)rules->guest_count;
+    double least = INFINITY;
+    for (int turn = 0; turn < GUEST_DRAWS; turn++) {
+        int mode = draw(lane, 4);
+        int centre = rules->place[tree->host[mode & 1 ? cutting->node : cutting->above]];
+        int host = rules->order[mode < 2 ? draw_near(lane, centre, count) : draw(lane, count)];
+        double price = port_price(lane, host, UP) + port_price(lane, host, DOWN);
+        if (best < 0 || price < least)
+            least = price, best = host;
+    }
+    return best;
 }
 
-/* Another node that a new guest might serve too, or -1. A sibling is the likeliest to gain. */
-static int draw_companion(const Tree *tree, const Cutting *cutting) {
-    int nodes = tree->strand->nodes, node = cutting->node, other = draw(tree->lane, nodes);
-    for (int tries = 8; tries-- && tree->parent[other] != cutting->above;)
-        other = draw_near(tree->lane, node, nodes);
-    if (other == node || other == cutting->top || !has_hop(tree, other))
-        return -1;
-    int parent = tree->parent[other];
-    bool is_free = parent != node && may_lose_child(tree, parent);
-    Span depth = depth_of(tree, cutting->above, other);
-    return is_free && spare_flight_s(tree, depth, 2, tree->notes[other].height) >= 0 ? other : -1;
+/* A guest that is not yet seated, and the nodes that it would serve. Their routes are booked, and
+ * are in the rows from 2 on. Row 1 has the guest's own. */
+typedef struct {
+    int guest, count, nodes[ROWS - 2];
+    double gain;
+} Party;
+
+static bool may_join(const Tree *tree, const Cutting *cutting, const Party *party, int node) {
+    for (int at = 0; at < party->count; at++)
+        if (party->nodes[at] == node)
+            return false;
+    return node != cutting->top && has_hop(tree, node) &&
+           depth_of(tree, cutting->above, node).hops != UNREACHED;
 }
 
-/* A new guest passes the node's bytes on, and perhaps a second node's too. */
-static bool invite(const Tree *tree, const Cutting *cutting) {
-    int node = cutting->node;
-    float spare_s = spare_flight_s(tree, cutting->depth, 2, tree->notes[node].height);
-    if (spare_s < 0 || !tree->lane->rules->guest_count)
+/* Add a node whose hop is off the links, if one from the guest costs under what that `saved`. */
+static bool join(const Tree *tree, Span depth, Party *party, int node, double saved) {
+    int32_t *row = row_of(tree, 2 + party->count);
+    float spare_s = spare_flight_s(tree, depth, 1, tree->notes[node].height);
+    Hop hop = {party->guest, tree->host[node], spare_s, 0};
+    double cost = spare_s < 0 ? saved : offer_twice(tree, hop, saved, row);
+    if (cost >= saved)
         return false;
-    int guest = draw_guest(tree, cutting);
-    if (node_of(tree, guest) >= 0 || (cutting->top == node && !empty_seats(tree)))
-        return false;
-    bool may_serve_two = tree->strand->members > 2 && may_gain_child(tree, tree->strand->members);
-    bool seeks_second = may_serve_two && draw(tree->lane, 2);
-    int second = seeks_second ? draw_companion(tree, cutting) : -1;
-    Hop hops[3] = {{tree->host[cutting->above], guest, spare_s, 0},
-                   {guest, tree->host[node], spare_s, 0}};
-    double saved = cutting->saved;
-    if (second >= 0) {
-        spare_s = spare_flight_s(tree, cutting->depth, 2, tree->notes[second].height);
-        hops[2] = (Hop){guest, tree->host[second], spare_s, 0};
-        saved += lift(tree, route_of(tree, second));
+    book(tree, row, 1);
+    party->nodes[party->count++] = node, party->gain += saved - cost;
+    return true;
+}
+
+/* The node's neighbours and siblings are the likeliest to gain too. */
+static void gather_party(const Tree *tree, const Cutting *cutting, Span depth, Party *party) {
+    int nodes = tree->strand->nodes;
+    for (int misses = 0; misses < PARTY_MISSES && party->count < ROWS - 2;) {
+        int other = draw_near(tree->lane, cutting->node, nodes);
+        for (int tries = 8 * draw(tree->lane, 2); tries-- && tree->parent[other] != cutting->above;)
+            other = draw(tree->lane, nodes);
+        bool is_free = may_join(tree, cutting, party, other);
+        if (!is_free || !join(tree, depth, party, other, lift(tree, route_of(tree, other)))) {
+            misses++;
+            if (is_free)
+                book(tree, route_of(tree, other), 1);
+        }
     }
-    if (!route_all(tree, hops, 2 + (second >= 0), saved / GUEST_GAIN)) {
-        if (second >= 0)
-            book(tree, route_of(tree, second), 1);
-        return false;
-    }
-    if (cutting->top != node) {
-        attach(tree, node, cutting->above, row_of(tree, 2)); /* until the new guest has the seat */
+}
+
+static void seat_party(const Tree *tree, const Cutting *cutting, const Party *party) {
+    if (cutting->top != cutting->node) {
+        attach(tree, cutting->node, cutting->above, row_of(tree, 2)); /* to free the seat */
         detach(tree, cutting->top);
     }
-    int seat = seat_guest(tree, guest);
+    int seat = seat_guest(tree, party->guest), parents[ROWS];
     attach(tree, seat, cutting->above, row_of(tree, 1));
-    attach(tree, node, seat, row_of(tree, 2));
-    if (second >= 0)
-        attach(tree, second, seat, row_of(tree, 3));
-    return true;
+    for (int at = 0; at < party->count; at++) {
+        parents[at] = tree->parent[party->nodes[at]];
+        attach(tree, party->nodes[at], seat, row_of(tree, 2 + at));
+    }
+    for (int at = 0; at < party->count; at++)
+        if (tree->parent[parents[at]] != LOOSE)
+            dismiss_idle(tree, parents[at]);
+}
+
+/* A new guest passes the node's bytes on, and those of other nodes that gain by it. If only a
+ * seat is lacking, that is noted in the strand. */
+static bool invite(const Tree *tree, const Cutting *cutting) {
+    const Rules *rules = tree->lane->rules;
+    int node = cutting->node;
+    float spare_s = spare_flight_s(tree, cutting->depth, 2, tree->notes[node].height);
+    if (spare_s < 0 || !rules->guest_count)
+        return false;
+    bool has_seat = cutting->top != node || empty_seats(tree);
+    if (!has_seat && (!rules->may_detour || tree->strand->lacking))
+        return false;
+    int guest = draw_guest(tree, cutting);
+    Party party = {.guest = guest};
+    Span depth = {cutting->depth.hops + 1, cutting->depth.flight_s};
+    if (node_of(tree, guest) >= 0 || !join(tree, depth, &party, node, cutting->saved))
+        return false;
+    bool may_serve_more = tree->strand->members > 2 && may_gain_child(tree, tree->strand->members);
+    double toll = cutting->saved * (1 - 1 / (has_seat ? GUEST_GAIN : SEAT_GAIN));
+    double most = party.gain * (may_serve_more ? PARTY_HOPE : 1) - toll;
+    Hop hop = {tree->host[cutting->above], guest, spare_s - latency_of(tree, row_of(tree, 2)), 0};
+    double cost = offer_twice(tree, hop, most, row_of(tree, 1));
+    if (cost < most) {
+        book(tree, row_of(tree, 1), 1);
+        depth.flight_s += latency_of(tree, row_of(tree, 1));
+        if (may_serve_more)
+            gather_party(tree, cutting, depth, &party);
+        if (cost + toll < party.gain && has_seat) {
+            seat_party(tree, cutting, &party);
+            return true;
+        }
+        if (cost + toll < party.gain)
+            tree->strand->lacking = 1;
+        book(tree, row_of(tree, 1), -1);
+    }
+    while (party.count--) {
+        book(tree, row_of(tree, 2 + party.count), -1);
+        if (party.count)
+            book(tree, route_of(tree, party.nodes[party.count]), 1);
+    }
+    return false;
 }
 
 static int draw_child(const Tree *tree, int node) {

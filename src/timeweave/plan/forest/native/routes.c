@@ -1,7 +1,7 @@
 /* Routes between two hosts. They are walked in the forwarding tables, and never listed. */
 #include "forest.h"
 
-enum { UP, DOWN, CLASS_TRIES = 3 };
+enum { CLASS_TRIES = 3 };
 #define LINK_TOLL 0.1 /* of a first route's cost, since links that are idle now may fill later */
 
 /* Write one class's links from a switch to a leaf, and add their prices to `price`. Returns their
