@@ -3,9 +3,11 @@
 For a longer search, set PUMP_SEEDS to how many seeds each should try.
 """
 
+import fcntl
 import json
 import os
 import subprocess
+import zlib
 from pathlib import Path
 
 import pytest
@@ -19,13 +21,23 @@ SEEDS = range(1, 1 + int(os.environ.get("PUMP_SEEDS", "2")))
 MEMORY = "address,undefined"
 
 
+def compiled(native, flags, folder):
+    """As one object file, which the first test to ask makes for all of pytest's workers."""
+    shared = folder.parents[int("PYTEST_XDIST_WORKER" in os.environ)]
+    path = shared / f"{zlib.crc32(repr((native, flags)).encode())}.o"
+    with path.with_suffix(".lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not path.exists():
+            subprocess.run(["cc", *flags, "-r", *native.glob("*.c"), "-o", path], check=True)
+    return path
+
+
 def findings(name, sanitizers, rounds, folder, natives=(SOURCES, CODEC), options=()):
     """What the harness counted with each seed. It aborts if it, or a sanitizer, finds a fault."""
     flags = ["-O1", "-g", "-pthread", f"-fsanitize={sanitizers}", "-fno-sanitize-recover=all"]
-    flags += "-Wall", "-Wextra", "-Wconversion", "-Wshadow", "-Werror"
-    sources = [HARNESSES / f"{name}.c", *(c for native in natives for c in native.glob("*.c"))]
-    flags += "-I", SOURCES, "-I", CODEC, *options
-    subprocess.run(["cc", *flags, *sources, "-o", folder / name, "-lm"], check=True)
+    flags += "-Wall", "-Wextra", "-Wconversion", "-Wshadow", "-Werror", "-I", SOURCES, "-I", CODEC
+    sources = [HARNESSES / f"{name}.c", *(compiled(native, flags, folder) for native in natives)]
+    subprocess.run(["cc", *flags, *options, *sources, "-o", folder / name, "-lm"], check=True)
     for seed in SEEDS:
         # Older sanitizers cannot cope with the wider address randomisation of newer kernels.
         command = ["setarch", "--addr-no-randomize", folder / name, str(seed), str(rounds)]
@@ -47,6 +59,12 @@ def test_datagrams_survive_loss_repeats_disorder_damage_and_restarts(sanitizers,
     for counts in findings("stress", sanitizers, 30, tmp_path, options=["-DDATAGRAMS=1"]):
         assert counts["exact"] > 30 and counts["stopped"] > 5 and counts["resends"] > 20
         assert counts["packed"] > 3
+
+
+@pytest.mark.parametrize("sanitizers", [MEMORY, "thread"])
+def test_datagrams_on_sockets_survive_drops_noise_and_sudden_stops(sanitizers, tmp_path):
+    for counts in findings("sockets", sanitizers, 120, tmp_path):
+        assert counts["exact"] > 60 and counts["stopped"] > 5 and counts["noise"] > 60
 
 
 @pytest.mark.parametrize("sanitizers", [MEMORY, "thread"])
