@@ -279,8 +279,9 @@ class Compiler:
         nothing = self._take(0)
         self._step("all-gather", nothing, nothing)
 
-    def gather_routing(self, label: str) -> None:
+    def gather_routing(self, label: str, then: Callable[[], None] | None) -> None:
         self._label, self.program.preliminary = label, True
+        self.program.finish, self.program.reusable = then, then is None
         self.all_gather()
 
     def gather_rows(self, label: str) -> None:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import operator
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from typing import Any
 
@@ -12,12 +12,15 @@ import numpy as np
 from xxhash import xxh3_64_hexdigest
 
 from timeweave.client.buffers.arguments import dtype_name, per_rank
+from timeweave.client.experts.library import native
 from timeweave.errors import InputError
 from timeweave.model.documents import require
 from timeweave.model.experts import MAX_EXPERTS, MAX_TOP_K
-from timeweave.model.routing import MAX_RANKS, TARGET
+from timeweave.model.routing import MAX_RANKS, MAX_TOKENS, TARGET
 
 MAX_ALIGNMENT = 1 << 16
+
+Arrays = list[np.ndarray]
 
 
 @dataclass(frozen=True, eq=False)
@@ -26,9 +29,8 @@ class Placement:
 
     size: int
     ranks: np.ndarray  # of each expert, and last `size`, which an id of -1 finds
-    _ids: dict[tuple[int, np.dtype], np.ndarray] = field(default_factory=dict)
 
-    @property
+    @cached_property
     def count(self) -> int:
         return len(self.ranks) - 1
 
@@ -39,13 +41,6 @@ class Placement:
     @cached_property
     def id_type(self) -> np.dtype:
         return np.min_scalar_type(-self.count)
-
-    def ids_for(self, rank: int, dtype: np.dtype) -> np.ndarray:
-        """What each id, and last -1, becomes on this rank."""
-        if (ids := self._ids.get((rank, dtype))) is None:
-            ids = np.where(self.ranks == rank, np.arange(len(self.ranks)), -1).astype(dtype)
-            self._ids[rank, dtype] = ids
-        return ids
 
     def experts_of(self, rank: int) -> np.ndarray:
         return np.flatnonzero(self.ranks == rank)
@@ -98,6 +93,9 @@ def _in_blocks(count: int, size: int) -> Placement:
 
 def read_rows(name: str, value: Any, ranks: int, lengths: Sequence[int] = ()) -> list[np.ndarray]:
     """A matrix for each of the process's ranks, all of one type and width."""
+    is_plain = type(value) is np.ndarray and ranks == 1 and value.ndim == 2 and value.shape[1]
+    if is_plain and (not lengths or len(value) == lengths[0]) and dtype_name(value.dtype):
+        return [value]
     arrays = per_rank(name, value, ranks)
     first = arrays[0]
     dtype_name(first.dtype)
@@ -112,8 +110,9 @@ def read_rows(name: str, value: Any, ranks: int, lengths: Sequence[int] = ()) ->
     return arrays
 
 
-def read_ids(value: Any, lengths: Sequence[int], count: int) -> list[np.ndarray]:
-    arrays = read_rows("expert_ids", value, len(lengths), lengths)
+def read_ids(value: Any, lengths: Sequence[int], table: Placement) -> tuple[Arrays, Arrays]:
+    """Also the rank of each."""
+    arrays, targets = read_rows("expert_ids", value, len(lengths), lengths), []
     dtype, top_k = arrays[0].dtype, arrays[0].shape[1]
     if dtype.kind not in "iu":
         raise InputError(f"expert_ids must be integers, not {dtype}")
@@ -121,13 +120,16 @@ def read_ids(value: Any, lengths: Sequence[int], count: int) -> list[np.ndarray]
     if top_k > MAX_TOP_K:
         raise InputError(f"a token chooses {top_k} experts, and the limit is {MAX_TOP_K}")
     for ids in arrays:
-        if ids.size and not -1 <= int(ids.min()) <= int(ids.max()) < count:
-            token, choice = np.argwhere((ids < -1) | (ids >= count))[0]
+        if len(ids) > MAX_TOKENS:
+            raise InputError(f"the limit is {MAX_TOKENS:,} tokens in all")
+        targets.append(np.empty(ids.shape, TARGET))
+        if not native.find_targets(ids, dtype.kind == "i", table.ranks, targets[-1]):
+            token, choice = np.argwhere((ids < -1) | (ids >= table.count))[0]
             raise InputError(
                 f"expert_ids[{token}, {choice}] is {ids[token, choice]}, "
-                f"but the experts are 0 to {count - 1}, and -1 is none"
+                f"but the experts are 0 to {table.count - 1}, and -1 is none"
             )
-    return arrays
+    return arrays, targets
 
 
 def read_factors(value: Any, results: list[np.ndarray]) -> list[np.ndarray]:

@@ -7,25 +7,34 @@ serves a call that blocks and one in flight.
 from __future__ import annotations
 
 import zlib
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Generator, Iterable, Sequence
 from dataclasses import dataclass, field
-from functools import partial
-from itertools import chain
+from functools import lru_cache, partial
+from itertools import repeat
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from timeweave.client.buffers.arguments import check_reduction
+from timeweave.client.buffers.arguments import check_reduction, dtype_name
 from timeweave.client.buffers.copying import Copy
 from timeweave.client.buffers.leases import Leases
 from timeweave.client.buffers.memory import locate
 from timeweave.client.collectives.calls import Calls
 from timeweave.client.collectives.programs import Compiler, TermStep, TokenStep, sum_order
 from timeweave.client.experts import arguments, short
-from timeweave.client.experts.arguments import describe
+from timeweave.client.experts.arguments import describe, read_rows
 from timeweave.client.experts.handle import Handle
-from timeweave.client.experts.routing import Request, Router
-from timeweave.client.experts.rows import Grouping, Packing, as_rows, contribute, sum_type
+from timeweave.client.experts.routing import Census, Request, Router
+from timeweave.client.experts.rows import (
+    ABSENT,
+    Grouping,
+    Kind,
+    Packing,
+    add_terms,
+    as_rows,
+    contribute,
+    sum_type,
+)
 from timeweave.client.messages.route import without_reform
 from timeweave.client.session.pending import Pending, Receipt, joined
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
@@ -34,7 +43,6 @@ from timeweave.model.routing import MAX_ROW_BYTES, ROUTED_AT, TokenKind
 from timeweave.protocol.sums import StandardFloats
 
 MAX_LABEL = 100  # characters for the rows; the agents take 200 in all
-_NO_SIDES = np.zeros((0, 0), np.uint8)
 
 Arrays = list[np.ndarray]
 
@@ -56,6 +64,7 @@ class Layer:
     purpose: str = ""  # calls that differ in it never pair
     source_order: Sequence[int] = ()
     alignment: int = 1
+    on_counts: Callable[[int, np.ndarray], object] | None = None  # as in a `Census`, on all ranks
 
 
 @dataclass(slots=True)
@@ -72,7 +81,9 @@ class Outcome:
     def result(self, receipt: Receipt) -> Any:
         """Given the receipt of its last step, which moved the rows, so its version comes first."""
         assert self.handle
-        self.handle.receipt = joined([receipt, *reversed(self.receipts)], receipt.step)
+        if self.receipts:
+            receipt = joined([receipt, *reversed(self.receipts)], receipt.step)
+        self.handle.receipt = receipt
         return self.held()
 
     def held(self) -> Any:
@@ -111,9 +122,12 @@ def start_step(calls: Calls, request: Request | None) -> Pending:
 
 def guarded(calls: Calls, name: str, given: Sequence[Any], call: Callable[[], Any]) -> Any:
     """Whatever stops this rank between two steps breaks the group, as it does in a step."""
-    lists = (each if isinstance(each, list | tuple) else [each] for each in given)
     try:
-        arrays = [it for it in chain(*lists) if isinstance(it, np.ndarray)]
+        arrays = []
+        for each in given:
+            for it in each if isinstance(each, (list, tuple)) else (each,):
+                if isinstance(it, np.ndarray):
+                    arrays.append(it)
         calls._channel.hazards.enter(calls._channel, [], arrays)
     except BaseException as error:
         calls.refuse(name, error, [], [])
@@ -131,6 +145,7 @@ class TokenCalls:
     def __init__(self, calls: Calls, hosts: tuple[str, ...], ranks: tuple[int, ...]) -> None:
         self._calls, self._size, self._ranks = calls, len(hosts), ranks
         self._router, self._leases = Router(hosts, ranks), Leases()
+        self._numbers = np.arange(self._size, dtype=np.int64)
         self._dispatches = 0  # that have had a routing of their own
         self.routing: Pending | None = None  # it ends once the latest dispatch in flight is routed
 
@@ -173,7 +188,7 @@ class TokenCalls:
         handle: Handle | None,
         layer: Layer = Layer(),
     ) -> Steps:
-        count = len(self._ranks)
+        count, absent = len(self._ranks), [ABSENT] * len(self._ranks)
         if handle is not None:
             self._check(handle)
             given = expert_ids is not None or placement is not None or by_expert > handle.by_expert
@@ -181,37 +196,32 @@ class TokenCalls:
             fixed = handle.placement.count
             if num_experts is not None and num_experts != fixed:
                 raise InputError(f"num_experts is {num_experts}, but the handle is for {fixed}")
-        xs = arguments.read_rows("x", x, count, handle.token_counts if handle else ())
-        lengths = [len(each) for each in xs]
-        sides = {
-            name: arguments.read_rows(name, value, count, lengths)
-            for name, value in (("weights", weights), ("scales", scales))
-            if value is not None
-        }
-        label = _abridge(
-            ", ".join(f"{name} of {describe(a[0])}" for name, a in ({"rows": xs} | sides).items())
-        )
+        xs = read_rows("x", x, count, handle.token_counts if handle else ())
+        lengths = [*map(len, xs)]
+        weights = absent if weights is None else read_rows("weights", weights, count, lengths)
+        scales = absent if scales is None else read_rows("scales", scales, count, lengths)
         if handle is None:
             table = arguments.read_placement(num_experts, placement, self._size)
             require(expert_ids is not None, "give expert_ids, or a handle")
-            ids = arguments.read_ids(expert_ids, lengths, table.count)
-            sides["ids"] = [each.astype(table.id_type) for each in ids]
-        top_k = (handle.ids if handle else ids)[0].shape[1]
-        if "weights" in sides and (width := sides["weights"][0].shape[1]) != top_k:
+            ids, targets = arguments.read_ids(expert_ids, lengths, table)
+        else:
+            table, ids, targets = handle.placement, absent, handle.routed.targets
+        if (width := weights[0].shape[1]) not in (0, top_k := targets[0].shape[1]):
             raise InputError(f"weights has {width} columns, but a token chooses {top_k} experts")
-        packing = Packing(xs, sides)
-        _check_row(packing.whole_bytes)
+        kinds = [(each[0].shape[1], each[0].dtype) for each in (xs, weights, scales, ids)]
+        packing, label = _form(*kinds, table.id_type)
         outcome.inputs, rows, staging = xs, xs, None
         if not short.is_short(self._size, max(lengths), packing.whole_bytes):
             rows, staging = self._stage(xs, outcome)  # it goes on while the routing travels
-        packed, age = packing.sides(), self._age(handle)
+        sides, age = [*map(packing.sides, weights, scales, ids)], self._age(handle)
+        id_type = None
         if handle is None:
             routed = f"dispatch: {label}, to {describe(ids[0])} of {table.name}"
-            routed += ", by expert" if by_expert else ""
-            # The rows' own ids will replace these, in the type that the caller uses.
-            blank = np.empty((0, top_k), ids[0].dtype if ids[0].dtype.kind == "i" else int)
+            routed += ", by expert" * bool(by_expert) + ", counts first" * bool(layer.on_counts)
+            id_type = ids[0].dtype if ids[0].dtype.kind == "i" else np.dtype(int)
+            census = layer.on_counts and Census(_count(ids[0], table.count), layer.on_counts)
             number = self._dispatches = self._dispatches + 1
-            found = yield from self._router.route(sides["ids"], table, routed, layer.flags)
+            found = yield from self._router.route(targets, table.count, routed, layer.flags, census)
             outcome.receipts = found.receipts
             handle = Handle(
                 receipt=found.receipts[0],
@@ -224,24 +234,25 @@ class TokenCalls:
                 in_lists=isinstance(x, list | tuple),
                 by_expert=bool(by_expert),
                 token_counts=lengths,
-                ids=[blank] * count,
+                ids=absent,
                 source_order=layer.source_order,
                 alignment=layer.alignment,
             )
-        if self._is_short(handle, packing.whole_bytes):
-            datas = short.gathered(packing, xs, packed, handle.routed.most)
-            outs = [np.empty((self._size * len(it), it.shape[1]), np.uint8) for it in datas]
-            outcome.make = partial(_selected, handle, packing, outs, layer)
-            label = _short_label(outcome, handle, f"dispatch: {label}", age, layer.purpose)
+        outcome.handle, most, places = handle, handle.routed.most, handle.routed.places
+        if places is not None and short.is_short(self._size, most, packing.whole_bytes):
+            datas = [*map(packing.lines, xs, sides, repeat(most))]
+            outs = [np.empty((self._size * most, packing.whole_bytes), np.uint8) for _ in xs]
+            outcome.make = partial(_received, handle, packing, outs, places, id_type, layer)
+            label = _short_label(f"dispatch: {label}", age, layer.purpose)
             return Request(Compiler.gather_rows, outs, datas, (label,))
         if not staging:
             rows, staging = self._stage(xs, outcome)
         datas = [each.reshape(-1).view(np.uint8) for each in rows]
         staging.finish()
         outs = self._leases.take([each * packing.whole_bytes for each in handle.row_counts])
-        finish = partial(_unpacked, handle, packing, outs, layer)
+        finish = partial(_received, handle, packing, outs, handle.row_counts, id_type, layer)
         ending = _ending(outcome, handle, label, layer.purpose, finish)
-        step = _token_step(handle, "dispatch", packing.row_bytes, packed, *ending)
+        step = _token_step(handle, "dispatch", packing.row_bytes, sides, *ending)
         return Request(Compiler.move_tokens, outs, datas, (step,))
 
     def combine(
@@ -256,49 +267,58 @@ class TokenCalls:
     ) -> Steps:
         yield from ()  # it has no routing steps
         self._check(handle)
-        count = len(self._ranks)
-        rows = arguments.read_rows("results", results, count, handle.result_counts)
+        count, routed, size = len(self._ranks), handle.routed, self._size
+        terms = rows = read_rows("results", results, count, handle.result_counts)
         dtype, width = rows[0].dtype, rows[0].shape[1]
-        check_reduction(dtype, "sum")
+        like, label = _form_of_sums(width, dtype, bool(wide), weights is not None)
         factors = None if weights is None else arguments.read_factors(weights, rows)
-        like = np.empty((0, width), sum_type(dtype) if wide else dtype)
-        _check_row(row_bytes := width * like.itemsize)
-
-        is_short = short.is_short(self._size, handle.routed.most, row_bytes)
-        terms = rows
+        is_short = short.is_short(size, routed.most, row_bytes := width * like.itemsize)
         if factors or handle.groupings[0] or like.dtype != dtype:
-            terms = self._lease_rows(handle.row_counts, like)
+            terms = self._empty_rows(handle.row_counts, like)
             for index, (term, own) in enumerate(zip(terms, rows, strict=True)):
                 contribute(term, own, factors[index] if factors else None, handle.groupings[index])
-        manner = "wide " * (like.dtype != dtype) + "weighted " * (factors is not None)
-        label = f"{manner}rows of {describe(rows[0])}"
 
-        is_float = dtype.kind not in "iu"  # integers agree in any order
+        outcome.handle, is_float = handle, dtype.kind not in "iu"  # integers agree in any order
         order, is_ordered = sum_order(reproducible), is_float and bool(reproducible)
-        if self._is_short(handle, row_bytes):
-            room = self._size * handle.routed.most
-            datas = [short.spread(*each, room) for each in zip(terms, handle.places, strict=True)]
-            outs = [np.empty_like(each) for each in datas]
-            outcome.make = partial(_summed_shortly, handle, outs, dtype, order)
+        if is_short and routed.places is not None:
+            datas, outs = [], []
+            for own, places in zip(terms, routed.places, strict=True):
+                datas.append(np.zeros((size * routed.most, width), like.dtype))
+                datas[-1][places] = own  # each term is where its token was in the dispatch
+                outs.append(np.empty(datas[-1].shape, like.dtype))
+            starts = repeat(self._numbers * routed.most)
+            outcome.make = partial(self._summed, handle, outs, dtype, order, starts, True)
             label = "reproducible " * is_ordered + f"combine of {label}"
-            label = _short_label(outcome, handle, label, self._age(handle), purpose)
+            label = _short_label(label, self._age(handle), purpose)
             return Request(Compiler.return_rows, outs, datas, (label,))
         if is_ordered or (is_short and is_float):
-            expected = np.array([each.counts for each in handle.terms])
+            expected = np.array([*map(self._router.wants, routed.targets)], np.int64)
             outs = self._lease_rows(expected.sum(axis=1).tolist(), like)
-            finish = partial(_summed_in_order, handle, outs, dtype, order)
+            firsts = expected.cumsum(axis=1) - expected
+            finish = partial(self._summed, handle, outs, dtype, order, firsts, False)
             ending = _ending(outcome, handle, f"reproducible combine of {label}", purpose, finish)
-            back = TermStep(handle.source_counts * width, expected * width, *ending)
+            back = TermStep(np.array(routed.sources) * width, expected * width, *ending)
             return Request(Compiler.return_terms, outs, terms, (back,))
         outs = self._lease_rows(handle.token_counts, like)
         ending = _ending(outcome, handle, label, purpose, partial(_rounded, handle, outs, dtype))
-        step = _token_step(handle, "combine", row_bytes, [_NO_SIDES] * count, *ending)
+        step = _token_step(handle, "combine", row_bytes, [ABSENT] * count, *ending)
         return Request(Compiler.move_tokens, outs, terms, (step,))
 
-    def _is_short(self, handle: Handle, row_bytes: int) -> bool:
-        """The same on every rank."""
-        routed = handle.routed
-        return routed.all_targets is not None and short.is_short(self._size, routed.most, row_bytes)
+    def _summed(
+        self,
+        handle: Handle,
+        outs: Arrays,
+        dtype: np.dtype,
+        order: Sequence[int],
+        starts: Iterable[np.ndarray],
+        is_spread: bool,
+    ) -> Any:
+        sums = self._empty_rows(handle.token_counts, outs[0])
+        for out, terms, targets, own in zip(
+            sums, outs, handle.routed.targets, starts, strict=False
+        ):
+            add_terms(out, terms, targets, order, own.copy(), is_spread)
+        return _rounded(handle, sums, dtype)
 
     def _age(self, handle: Handle | None) -> int:
         """It names a handle as its step does, but is the same in each round of a program's loop."""
@@ -317,6 +337,10 @@ class TokenCalls:
         if handle.maker is not self:
             raise InputError("the handle is stale: it is another group's or generation's")
 
+    def _empty_rows(self, counts: Sequence[int], like: np.ndarray) -> Arrays:
+        """Ordinary arrays, if they are small."""
+        return [self._leases.empty((count, like.shape[1]), like.dtype) for count in counts]
+
     def _lease_rows(self, counts: Sequence[int], like: np.ndarray) -> Arrays:
         flats = self._leases.take([count * like.shape[1] * like.itemsize for count in counts])
         return [as_rows(flat, count, like) for flat, count in zip(flats, counts, strict=True)]
@@ -326,24 +350,40 @@ def _ending(
     outcome: Outcome, handle: Handle, label: str, purpose: str, finish: Callable[[], Any]
 ) -> tuple[str, Callable[[], None]]:
     """The last step's label, and what makes the result once the rows are held, as hosts commit."""
-    outcome.handle, made = handle, outcome.made
+    made = outcome.made
     label += f"{ROUTED_AT}{handle.step}{purpose and ', '}{purpose}"
     return label, lambda: made.append(finish())
 
 
-def _short_label(outcome: Outcome, handle: Handle, label: str, age: int, purpose: str) -> str:
-    outcome.handle = handle
+def _short_label(label: str, age: int, purpose: str) -> str:
     return f"{label}, routed {age} dispatches ago{purpose and ', '}{purpose}"
 
 
-def _summed_shortly(handle: Handle, outs: Arrays, dtype: np.dtype, order: Sequence[int]) -> Any:
-    parts, size = zip(outs, handle.routed.targets, strict=True), handle.placement.size
-    return _rounded(handle, [short.summed(*each, size, order) for each in parts], dtype)
+@lru_cache(256)
+def _form(
+    rows: Kind, weights: Kind, scales: Kind, ids: Kind, id_type: np.dtype
+) -> tuple[Packing, str]:
+    packing = Packing(rows, weights, scales, (ids[0], id_type))
+    _check_row(packing.whole_bytes)
+    parts = {"rows": rows, "weights": weights, "scales": scales}.items()
+    words = (f"{name} of {width} {dtype_name(dtype)}" for name, (width, dtype) in parts if width)
+    return packing, _abridge(", ".join(words))
 
 
-def _summed_in_order(handle: Handle, outs: Arrays, dtype: np.dtype, order: Sequence[int]) -> Any:
-    parts = zip(handle.terms, outs, handle.token_counts, strict=True)
-    return _rounded(handle, [terms.sum(out, tokens, order) for terms, out, tokens in parts], dtype)
+@lru_cache(256)
+def _form_of_sums(
+    width: int, dtype: np.dtype, wide: bool, weighted: bool
+) -> tuple[np.ndarray, str]:
+    """No rows, of the kind that travels, and a label."""
+    check_reduction(dtype, "sum")
+    like = np.empty((0, width), sum_type(dtype) if wide else dtype)
+    _check_row(width * like.itemsize)
+    manner = "wide " * (like.dtype != dtype) + "weighted " * weighted
+    return like, f"{manner}rows of {width} {dtype_name(dtype)}"
+
+
+def _count(ids: np.ndarray, experts: int) -> np.ndarray:
+    return np.bincount(ids.ravel().astype(int) + 1, minlength=experts + 1)[1:]
 
 
 def _rounded(handle: Handle, sums: Arrays, dtype: np.dtype) -> Any:
@@ -361,33 +401,31 @@ def _token_step(
     return TokenStep(kind, routing, sides, *rest)
 
 
-def _unpacked(handle: Handle, packing: Packing, outs: Arrays, layer: Layer) -> Any:
-    parts = [packing.unpack(*each) for each in zip(outs, handle.row_counts, strict=True)]
-    return _received(handle, parts, layer)
-
-
-def _selected(handle: Handle, packing: Packing, outs: Arrays, layer: Layer) -> Any:
-    parts = [packing.select(*each) for each in zip(outs, handle.places, strict=True)]
-    return _received(handle, parts, layer)
-
-
 def _received(
-    handle: Handle, parts: list[dict[str, Any]], layer: Layer
+    handle: Handle,
+    packing: Packing,
+    outs: Arrays,
+    places: Sequence[np.ndarray | int],
+    id_type: np.dtype | None,
+    layer: Layer,
 ) -> tuple[Any, Any, Any, Handle]:
-    for index, (got, rank) in enumerate(zip(parts, handle.ranks, strict=True)):
-        if (ids := got.get("ids")) is not None:
-            handle.ids[index] = handle.placement.ids_for(rank, handle.ids[index].dtype)[ids]
-        got["ids"] = handle.ids[index].copy()
-    for got, by in zip(parts, handle.groupings, strict=True):
-        for name, each in got.items():
-            if name in ("rows", "scales"):
-                got[name] = layer.take(name, each, by)
-            elif by:
-                got[name] = by.pick(each, -1 if name == "ids" else 0)
-    rows, scales, ids, weights = (
-        handle.given([got[name] for got in parts]) if name in parts[0] else None
-        for name in ("rows", "scales", "ids", "weights")
-    )
+    """Ids have come with the rows if they have a type."""
+    parts: list[list[Any]] = []
+    top_k = handle.routed.targets[0].shape[1]
+    if id_type is not None:
+        handle.ids = [np.empty((count, top_k), id_type) for count in handle.row_counts]
+    for out, where, ids, rank in zip(outs, places, handle.ids, handle.ranks, strict=True):
+        new = ABSENT if id_type is None else ids
+        parts.append([*packing.unpack(out, where, new, handle.placement.ranks, rank), ids.copy()])
+    for part, by in zip(parts, handle.groupings, strict=True):
+        rows, weights, scales, ids = part
+        part[0] = layer.take("rows", rows, by)
+        part[1] = (by.pick(weights, 0) if by else weights) if weights.shape[1] else None
+        part[2] = layer.take("scales", scales, by) if scales.shape[1] else None
+        part[3] = by.pick(ids, -1) if by else ids
+    if handle.in_lists:
+        parts = [[None if each[0] is None else [*each] for each in zip(*parts, strict=True)]]
+    rows, weights, scales, ids = parts[0]
     return rows if scales is None else (rows, scales), ids, weights, handle
 
 

@@ -9,10 +9,9 @@ from typing import Any
 import numpy as np
 
 from timeweave.cached import cached_property
-from timeweave.client.experts import short
 from timeweave.client.experts.arguments import Placement
 from timeweave.client.experts.routing import Routed
-from timeweave.client.experts.rows import Grouping, Terms, reordered
+from timeweave.client.experts.rows import Grouping, reordered
 from timeweave.client.session.pending import Receipt
 from timeweave.model.routing import Routing
 
@@ -58,12 +57,6 @@ class Handle:
     def routing(self) -> Routing | None:
         return self.routed.make_routing()
 
-    @cached_property
-    def places(self) -> list[np.ndarray]:
-        """Of each rank's rows in a short call."""
-        assert self.routed.all_targets is not None
-        return [short.wanted(self.routed.all_targets, rank) for rank in self.ranks]
-
     @property
     def experts(self) -> Any:
         """The ids of the rank's experts, ascending."""
@@ -77,21 +70,15 @@ class Handle:
     @cached_property
     def groupings(self) -> list[Grouping | None]:
         """How the caller's rows are made from those that arrive; None if they are the same."""
-        return [self._grouping(index) for index in range(len(self.ranks))]
-
-    @cached_property
-    def source_counts(self) -> np.ndarray:
-        """The rows that each of the process's ranks gets from every rank."""
-        return self.routed.count_sources()
-
-    @cached_property
-    def terms(self) -> list[Terms]:
-        return [Terms.of(each, self.placement.size) for each in self.routed.targets]
+        if not (self.by_expert or self.source_order):
+            return [None] * len(self.ranks)
+        return [*map(self._grouping, range(len(self.ranks)))]
 
     @property
     def result_counts(self) -> list[int]:
-        pairs = zip(self.groupings, self.row_counts, strict=True)
-        return [count if grouping is None else len(grouping.row) for grouping, count in pairs]
+        if not self.by_expert:
+            return self.routed.row_counts
+        return [len(grouping.row) for grouping in self.groupings if grouping]
 
     def given(self, values: list[Any]) -> Any:
         """In the form that the dispatch's arguments had."""
@@ -105,7 +92,7 @@ class Handle:
     def _grouping(self, index: int) -> Grouping | None:
         ids = self.ids[index]
         rows = (
-            reordered(self.source_counts[index], self.source_order) if self.source_order else None
+            reordered(self.routed.sources[index], self.source_order) if self.source_order else None
         )
         if not self.by_expert:
             return None if rows is None else Grouping(rows)

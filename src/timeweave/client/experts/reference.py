@@ -62,7 +62,7 @@ def on_trees(
     results = arguments.read_rows("results", results, size)
     lengths = [len(ids) for ids in expert_ids]
     require(len(lengths) == size, f"expert_ids needs one array for each of {size} ranks")
-    ids = np.concatenate(arguments.read_ids(expert_ids, lengths, table.count))
+    ids = np.concatenate(arguments.read_ids(expert_ids, lengths, table)[0])
     targets, dtype = table.ranks[ids], results[0].dtype
     partial = sum_type(dtype)
     travelling = partial if wide else dtype

@@ -2,16 +2,23 @@
 
 from __future__ import annotations
 
+import ctypes
 from collections.abc import Sequence
 from functools import lru_cache
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from timeweave.client.buffers.arguments import dtype_name
+from timeweave.client.experts.library import native
 from timeweave.protocol.sums import StandardFloats
-from timeweave.pump.library import native
+from timeweave.pump.library import native as pump
 from timeweave.pump.tables import TYPES
+
+Kind = tuple[int, np.dtype]  # of a part's rows: their width, which is 0 if it is absent, and type
+
+ABSENT = np.empty((0, 0), np.uint8)
+_WEIGH = ctypes.cast(pump.pump_weigh, ctypes.c_void_p)
 
 
 class Grouping(NamedTuple):
@@ -45,37 +52,30 @@ class Grouping(NamedTuple):
         return picked
 
 
-class Terms(NamedTuple):
-    """What comes back for a rank's tokens if no host sums: a row for each token and rank."""
+def add_terms(
+    sums: np.ndarray,
+    terms: np.ndarray,
+    targets: np.ndarray,
+    order: Sequence[int],
+    starts: np.ndarray,
+    is_spread: bool,
+) -> None:
+    """Each token's terms from its `targets`, added in this order of the ranks and rounded once.
 
-    counts: np.ndarray  # from each rank
-    tokens: np.ndarray  # of each row; they come by rank, and then by token
-
-    @staticmethod
-    def of(targets: np.ndarray, size: int) -> Terms:
-        """`targets` has the rank of each choice of each token, or `size` for none."""
-        span = max(len(targets), 1)
-        pairs = targets.astype(np.int64) * span + np.arange(len(targets))[:, None]
-        ranks, tokens = np.divmod(np.unique(pairs[targets < size]), span)
-        return Terms(np.bincount(ranks, minlength=size), tokens)
-
-    def sum(self, rows: np.ndarray, token_count: int, order: Sequence[int]) -> np.ndarray:
-        """Each token's rows, added in this order of their ranks and rounded once."""
-        taken = reordered(self.counts, order)
-        taken = taken[self.tokens[taken].argsort(kind="stable")]
-        return add_rows(rows, taken, self.tokens[taken], token_count)
+    Each rank's terms begin at its row in `starts`. If they are spread, every token has a row there.
+    """
+    kind, turns = _type_number(terms.dtype), _turns(order, len(starts))
+    native.add_terms(_WEIGH, kind, sums, terms, targets, turns, starts, is_spread)
 
 
-def add_rows(rows: np.ndarray, taken: np.ndarray, tokens: np.ndarray, count: int) -> np.ndarray:
-    """For each of `count` tokens, the sum of the rows that are `taken` for it. `tokens` ascend."""
-    places = _places(taken, tokens)
-    sums = np.empty((len(places) - np.count_nonzero(places & 1), rows.shape[1]), rows.dtype)
-    _weigh(sums, rows, None, places)
-    if len(sums) == count:
-        return sums
-    whole = np.zeros((count, rows.shape[1]), rows.dtype)
-    whole[np.unique(tokens)] = sums
-    return whole
+@lru_cache(64)
+def _turns(order: Sequence[int], size: int) -> np.ndarray:
+    return np.argsort(order or range(size)).astype(np.int64)
+
+
+@lru_cache(64)
+def _type_number(dtype: np.dtype) -> int:
+    return TYPES.index(dtype_name(dtype))
 
 
 def reordered(counts: np.ndarray, order: Sequence[int]) -> np.ndarray:
@@ -88,46 +88,43 @@ def reordered(counts: np.ndarray, order: Sequence[int]) -> np.ndarray:
 class Packing:
     """A row's *side* is its weights, scales and ids. A dispatch's output has rows, then sides."""
 
-    def __init__(self, xs: list[np.ndarray], sides: dict[str, list[np.ndarray]]) -> None:
-        self._xs, self._sides, self._spans, end = xs, sides, {}, 0
-        for name, (side, *_) in sides.items():
-            self._spans[name] = slice(end, end := end + side.shape[1] * side.itemsize)
-        self.row_bytes, self.side_bytes = xs[0].shape[1] * xs[0].itemsize, end
-        self.whole_bytes = self.row_bytes + end
+    def __init__(self, rows: Kind, weights: Kind, scales: Kind, ids: Kind) -> None:
+        """`ids` are as they travel."""
+        self._kinds = rows, weights, scales
+        self.row_bytes, *sides = (width * it.itemsize for width, it in (*self._kinds, ids))
+        self.side_bytes = sum(sides)
+        self.whole_bytes = self.row_bytes + self.side_bytes
 
-    def sides(self) -> list[np.ndarray]:
-        """Of each rank's own tokens."""
-        packed = [np.empty((len(x), self.side_bytes), np.uint8) for x in self._xs]
-        for name, span in self._spans.items():
-            for sides, given in zip(packed, self._sides[name], strict=True):
-                _as_records(sides[:, span])[...] = _as_records(np.ascontiguousarray(given))
-        return packed
+    def sides(self, weights: np.ndarray, scales: np.ndarray, ids: np.ndarray) -> np.ndarray:
+        """Of one rank's own tokens."""
+        sides = np.empty((max(len(weights), len(scales), len(ids)), self.side_bytes), np.uint8)
+        native.pack(sides, weights, scales, ids, ids.dtype.kind == "i")
+        return sides
 
-    def unpack(self, buffer: np.ndarray, count: int) -> dict[str, np.ndarray]:
-        """The `rows` where they lie, and a copy of each side."""
-        sides = buffer[count * self.row_bytes :].reshape(count, self.side_bytes)
-        return self._split(sides) | {"rows": as_rows(buffer, count, self._xs[0])}
+    def lines(self, rows: np.ndarray, sides: np.ndarray, count: int) -> np.ndarray:
+        """So many lines, of which the first have a row and then its side."""
+        lines = np.zeros((count, self.whole_bytes), np.uint8)
+        native.pack(lines, rows, sides, ABSENT, False)
+        return lines
 
-    def select(self, lines: np.ndarray, places: np.ndarray) -> dict[str, np.ndarray]:
-        """`unpack` for some of these lines, each of which has a row and then its side."""
-        rows = lines[places, : self.row_bytes].view(self._xs[0].dtype)
-        return self._split(lines[places, self.row_bytes :]) | {"rows": rows}
+    def unpack(
+        self, got: np.ndarray, places: np.ndarray | int, ids: np.ndarray, *owner: Any
+    ) -> list[np.ndarray]:
+        """The rows, weights and scales in a step's output. It fills `ids`, for `owner`.
 
-    def _split(self, sides: np.ndarray) -> dict[str, np.ndarray]:
-        return {
-            name: _as_records(sides[:, span]).copy().view(self._sides[name][0].dtype)
-            for name, span in self._spans.items()
-        }
-
-
-def _as_records(matrix: np.ndarray) -> np.ndarray:
-    """With one element for each row, since numpy is slow to copy short rows."""
-    return matrix.view(_record(matrix.shape[1] * matrix.itemsize))
-
-
-@lru_cache(64)
-def _record(length: int) -> np.dtype:
-    return np.dtype(f"V{length}")
+        That has so many rows, which stay where they lie, or else has lines at these `places`.
+        `owner` is the rank of each expert, and then the one that has got them.
+        """
+        (width, dtype), weights, scales = self._kinds
+        if isinstance(places, int):
+            count, end = places, places * self.row_bytes
+            rows, copied, places = got[:end].view(dtype).reshape(count, width), ABSENT, ABSENT
+            got = got[end:].reshape(count, self.side_bytes)
+        else:
+            rows = copied = np.empty((count := len(places), width), dtype)
+        sides = np.empty((count, weights[0]), weights[1]), np.empty((count, scales[0]), scales[1])
+        native.unpack(got, places, copied, *sides, ids, *owner)
+        return [rows, *sides]
 
 
 def sum_type(dtype: np.dtype) -> np.dtype:
@@ -167,8 +164,8 @@ def _weigh(
     with StandardFloats():
         if weights is not None:
             weights = np.ascontiguousarray(weights, sum_type(results.dtype))
-        native.pump_weigh(
-            TYPES.index(dtype_name(results.dtype)),
+        pump.pump_weigh(
+            _type_number(results.dtype),
             out.dtype != results.dtype,
             results.shape[1],
             places.ctypes.data,

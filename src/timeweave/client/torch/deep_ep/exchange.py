@@ -89,7 +89,7 @@ def count_tokens(topk_idx: Tensor, num_experts: int, size: int) -> tuple[Tensor,
     check_tensors(topk_idx=topk_idx)
     topk_idx = values_of(topk_idx)
     table = read_placement(num_experts, None, size)
-    read_ids(view(topk_idx), [len(topk_idx)], table.count)
+    read_ids(view(topk_idx), [len(topk_idx)], table)
     ids = topk_idx.long()
     in_rank = ids.new_zeros(len(ids), size + 1, dtype=torch.bool)
     in_rank.scatter_(1, (ids // (table.count // size)) % (size + 1), True)  # -1 finds the last
