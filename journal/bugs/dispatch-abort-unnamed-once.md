@@ -4,7 +4,7 @@
 
 **Cause.** Forcing each order found two ways to lose the name. Which of them struck in that run is not known, but only the first fits that test's messages.
 
-1. A process that holds 256 shared arrays gets ordinary ones from `empty`, which can happen late in a full run. The rows are then staged before the first step, and the rank's own error was "no shared memory for dispatch: ", with no rank, cause or fields.
+1. A process that holds 256 shared arrays gets ordinary ones from `empty`, which can happen late in a full run: one test of reforms alone leaves over 220. The rows are then staged before the first step, and the rank's own error was "no shared memory for dispatch: ", with no rank, cause or fields.
 2. An agent that found a client gone looked for its reason only in the first unread message, and took no notice of `LastWords`.
 
 **Fix.** That error names the rank and the cause, and has the fields. The agent looks at every unread message.

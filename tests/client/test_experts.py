@@ -291,8 +291,8 @@ def interrupting(point):
     def burn(frame, event, _):
         code = frame.f_code
         if event in ("call", "c_return") and "/timeweave/client/" in code.co_filename:
-            left[0] -= 1
-            if left[0] < 0 and not is_finalizer(frame):
+            left[0] -= not is_finalizer(frame)  # those grow with the process's shared arrays
+            if left[0] < 0:
                 raise KeyboardInterrupt
 
     def is_finalizer(frame):

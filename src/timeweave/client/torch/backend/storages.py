@@ -35,7 +35,7 @@ class Call(Protocol):
 
 
 def hold(call: Call, tensors: Iterable[Tensor]) -> None:
-    call.holds = holds = []
+    call.holds = holds = [*call.holds]
     for tensor in tensors:
         if type(tensor) is Tensor and tensor.layout is torch.strided and tensor.is_cpu:
             storage = tensor.untyped_storage()

@@ -11,6 +11,7 @@ import torch
 from torch import Tensor
 
 from timeweave.client.experts.rows import sum_type
+from timeweave.client.torch.backend import shared
 from timeweave.client.torch.backend.runner import Runner
 from timeweave.client.torch.backend.tensors import view
 from timeweave.client.torch.deep_ep.events import EventOverlap
@@ -35,7 +36,7 @@ def combine(
     """Returns what gives both sums. A deferred combine adds its bias only when that is called."""
     route = route_of(handle)
     check_tensors(x=x, **sending.given(topk_weights=weights))
-    sums = totals = x.new_empty(route.token_counts[0], *x.shape[1:])
+    sums = totals = shared.empty((route.token_counts[0], *x.shape[1:]), x.dtype)
     terms = _read_bias(bias, sums)
     if rounds_once and x.dtype in (torch.bfloat16, torch.float16):
         totals = torch.empty_like(sums, dtype=torch.float32)

@@ -2,29 +2,32 @@
 
 There, an expert's id on the rank that has it counts from 0, and a row's weights for other ranks'
 experts are 0. A call that goes on in the background returns its tensors at once, and fills them
-later. So such a dispatch first exchanges counts, unless it is deferred.
+later. So such a dispatch waits for the counts, which travel with its routing, unless it is deferred.
 """
 
 from __future__ import annotations
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import replace
 from enum import Enum
 from typing import Any
 
+import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor
 
 from timeweave.client.experts.arguments import read_alignment, read_ids, read_placement
 from timeweave.client.experts.handle import Handle
+from timeweave.client.session.bell import Bell
+from timeweave.client.torch.backend import shared
 from timeweave.client.torch.backend.runner import Runner
 from timeweave.client.torch.backend.tensors import view
 from timeweave.client.torch.deep_ep.events import EventHandle, EventOverlap
 from timeweave.client.torch.deep_ep.unbuilt import without
 from timeweave.client.torch.experts import sending
 from timeweave.client.torch.experts.sending import Call, Received, Routing, Started, check_tensors
-from timeweave.client.torch.ordering.order import wait_until_written
+from timeweave.client.torch.ordering.order import add_outputs, wait_until_written
 from timeweave.errors import InputError
 
 
@@ -73,7 +76,7 @@ class EPHandle:
         counts = self.num_unaligned_recv_tokens_per_expert
         return counts + -counts % self.expert_alignment
 
-    def _note_counts(self, tokens: int, by_expert: Sequence[int]) -> None:
+    def _note_counts(self, tokens: int, by_expert: np.ndarray) -> None:
         counts = torch.tensor(by_expert, dtype=torch.int32, device="cpu")
         self.num_recv_tokens, self.num_unaligned_recv_tokens_per_expert = tokens, counts
 
@@ -121,12 +124,29 @@ def dispatch(
     x, scales = x if isinstance(x, tuple) else (x, None)
     given = {"rows": x, "weights": weights, "scales": scales}
     check_tensors(x=x, **sending.given(topk_weights=weights, scales=scales))
-    into: dict[str, Tensor] = {}
-    if mode is Mode.BACKGROUND:
-        if routing:
-            _exchange_counts(group, handle)
-        into = _allocate(handle, sending.given(**given, ids=handle.topk_idx))
-    call = sending.dispatching(runner, route, x, weights, scales, into=into)
+    into: dict[str, Tensor] = {}  # aliases of the tensors in `early`
+    early: dict[str, Tensor] = {}
+    likes, counted = sending.given(**given, ids=handle.topk_idx), Bell()
+    first = runner.rank * handle.num_experts // runner.group.size
+
+    def allocate() -> None:
+        made = _allocate(handle, likes)
+        into.update({name: each.data for name, each in made.items()})
+        early.update(made)
+
+    def on_counts(rows: int, by_expert: np.ndarray) -> None:
+        """A restart of an agent may repeat this."""
+        if not early:
+            handle._note_counts(rows, by_expert[first:][: handle.num_experts // runner.group.size])
+            allocate()
+            counted.ring()
+
+    if mode is Mode.BACKGROUND and not routing:
+        allocate()
+    asks = mode is Mode.BACKGROUND and routing is not None
+    call = sending.dispatching(
+        runner, route, x, weights, scales, "", into, on_counts if asks else None
+    )
     chosen = routing and sending.fixed(routing.ids)
 
     def finish(result: Any) -> dict[str, Tensor]:
@@ -140,15 +160,18 @@ def dispatch(
             handle._is_foreign = torch.from_numpy(ids < 0)
         if got.weights is not None:
             view(got.weights)[ids < 0] = 0
-        ids[ids >= 0] -= runner.rank * handle.num_experts // runner.group.size
+        ids[ids >= 0] -= first
         return sending.given(rows=got.rows, scales=got.scales, ids=got.ids, weights=got.weights)
 
     results, event = make(runner, [replace(call, finish=finish)], mode)
     if routing and event.event:
         handle._event = event.event
+        if asks and (work := event.event._work):
+            work.wait_until(counted, lambda: early)
+            add_outputs(work, list(into.values()))
 
     def outputs() -> tuple[Any, Tensor | None, Tensor | None]:
-        got = into or results()[0]
+        got = early or results()[0]
         rows = got["rows"] if scales is None else (got["rows"], got["scales"])
         return rows, None if handle.do_expand else got["ids"], got.get("weights")
 
@@ -164,14 +187,6 @@ def route_of(handle: Any) -> Handle:
     return handle._route
 
 
-def _exchange_counts(group: dist.ProcessGroup, handle: EPHandle) -> None:
-    by_expert, in_rank = count_tokens(handle.topk_idx, handle.num_experts, group.size())
-    sent = torch.column_stack([in_rank.sum(dim=0), by_expert.view(group.size(), -1)])
-    dist.all_to_all_single(received := torch.empty_like(sent), sent, group=group)
-    tokens, *counts = received.sum(dim=0).tolist()
-    handle._note_counts(tokens, counts)
-
-
 def _allocate(handle: EPHandle, inputs: dict[str, Tensor]) -> dict[str, Tensor]:
     """An output for each input of a dispatch."""
     count = handle.num_expanded_tokens if handle.do_expand else handle.num_recv_tokens
@@ -179,7 +194,7 @@ def _allocate(handle: EPHandle, inputs: dict[str, Tensor]) -> dict[str, Tensor]:
     for name, like in inputs.items():
         width = () if handle.do_expand and name in ("ids", "weights") else like.shape[1:]
         dtype = torch.int64 if name == "ids" and not like.is_signed() else like.dtype
-        outputs[name] = torch.empty(count, *width, dtype=dtype, device="cpu")
+        outputs[name] = shared.empty((count, *width), dtype)
     return outputs
 
 

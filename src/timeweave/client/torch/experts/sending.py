@@ -105,12 +105,15 @@ def dispatching(
     scales: Tensor | None = None,
     purpose: str = "",
     into: Mapping[str, Tensor] = {},
+    on_counts: Callable[[int, np.ndarray], object] | None = None,
 ) -> Call:
-    """It gives a `Received`. `into` has tensors for any of its fields; the others are new."""
+    """It gives a `Received`. `into` has tensors for any of its fields; the others are new.
+
+    `on_counts` gets the rank's rows and each expert's tokens early, and may still add to `into`.
+    """
     routing, handle = (route, None) if isinstance(route, Routing) else (None, route)
     tensors = given(rows=x, ids=routing and routing.ids, weights=weights, scales=scales)
     dtypes = {name: each.dtype for name, each in tensors.items()}
-    into = {name: fixed(each) for name, each in into.items()}
 
     def take(name: str, rows: np.ndarray, by: Grouping | None = None) -> Tensor:
         return _copied(rows, dtypes[name], by, into.get(name))
@@ -120,7 +123,7 @@ def dispatching(
         # Experts sum their gradients over rows, so the rows' order is part of the result.
         is_ordered = routing.in_rank_order or torch.are_deterministic_algorithms_enabled()
         order = runner.calls.rank_order if is_ordered and not runner.calls.is_in_order else ()
-        layer = Layer(take, routing.flags, purpose, order, routing.alignment)
+        layer = Layer(take, routing.flags, purpose, order, routing.alignment, on_counts)
 
     def arguments(datas: Tensors) -> tuple[Any, ...]:
         own, places = dict(zip(dtypes, map(_rows, datas), strict=True)).get, None

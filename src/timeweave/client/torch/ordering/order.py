@@ -94,6 +94,20 @@ def _take_over(work: Work, other: Work, must_succeed: bool, is_promised: bool) -
         work.follow([(other, True)])
 
 
+def add_outputs(work: Work, outs: list[Tensor]) -> None:
+    """New tensors, whose size the call had to find out first. No other call can have them yet.
+
+    Raises CollectiveError if it has failed, since they would not be marked.
+    """
+    with work._lock:
+        if not work.has_ended:
+            work.outs = [*work.outs, *outs]
+            _unfinished.widen(work, Operands.of_aliases(work.outs, work.operands.datas))
+            storages.hold(work, outs)
+    if work.error:
+        work.wait()
+
+
 def open_calls() -> dict[int, Work]:
     """Each by a number that no other call gets."""
     return {n: work for work, n in _unfinished.numbers.copy().items() if not work.has_ended}

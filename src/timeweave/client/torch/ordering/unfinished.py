@@ -64,6 +64,13 @@ class Unfinished:
             for number, each in self._unsorted.copy().items():
                 self._sort(each, number)
 
+    def widen(self, work: Work, operands: Operands) -> None:
+        number = self.numbers[work]
+        self._unsorted[number] = work  # first, so that it can be found throughout
+        if self._sorted.pop(number, None):
+            self._unsort(work, number)
+        work.operands = operands
+
     def discard(self, work: Work) -> None:
         if (number := self.numbers.pop(work, None)) is not None:
             self._unsorted.pop(number, None)

@@ -198,6 +198,16 @@ class Work(dist.Work):  # type: ignore[misc]
         finally:
             self.waiter = None
 
+    @enters
+    def wait_until(self, bell: Bell, is_ready: Callable[[], object]) -> None:
+        """For an early part of its result, which rings `bell`, or else for its end."""
+        self.when_done(bell.ring)
+        try:
+            self.waiter = threading.get_ident()
+            self._block(bell, lambda: is_ready() or self.has_ended)
+        finally:
+            self.waiter = None
+
     def ends_within(self, timeout_s: float) -> bool:
         ended, deadline_s = Bell(), time.monotonic() + timeout_s
         self.when_done(ended.ring)
