@@ -2,7 +2,7 @@
 
 There, an expert's id on the rank that has it counts from 0, and a row's weights for other ranks'
 experts are 0. A call that goes on in the background returns its tensors at once, and fills them
-later. So such a dispatch waits for the counts, which travel with its routing, unless it is deferred.
+later. So such a dispatch waits for the counts in its routing, unless it is deferred.
 """
 
 from __future__ import annotations
