@@ -185,3 +185,8 @@ It was then cleared wrongly 1 to 3 times in 7 steps, in two runs. Steps took 1.0
 - One train cannot measure a link wider than the ports on its route, so such a link is seen to be slow only
   once it is slower than they are.
 - The full size has one step of 1 GiB on the present code, and none of 9c54b75 beside it.
+
+## Datagrams on separate machines
+
+**The question.** One machine has one clock, and its virtual links pass a burst of datagrams along whole. Do datagrams stay exact, and as quick as 0.6.0's TCP, between kernels with their own clocks,
+at an MTU of 1,500, behind caps and queues that we did not write, and through loss, reordering, duplicates and a clock that is set? Eight hosts and a controller can answer that.
