@@ -190,3 +190,23 @@ It was then cleared wrongly 1 to 3 times in 7 steps, in two runs. Steps took 1.0
 
 **The question.** One machine has one clock, and its virtual links pass a burst of datagrams along whole. Do datagrams stay exact, and as quick as 0.6.0's TCP, between kernels with their own clocks,
 at an MTU of 1,500, behind caps and queues that we did not write, and through loss, reordering, duplicates and a clock that is set? Eight hosts and a controller can answer that.
+
+Eight machines of 2 cores, with two different kernels, ran an all-to-all of 8 MiB a host on 3a810068, by turns with 0.6.0. Each port was capped at 100 Mb/s from outside, and the bound takes 95% of that.
+Traffic crossed user-space tunnels, with a round trip of 2 ms. Each cell is one run of 6 to 40 steps: the median and the worst, over the bound. No byte was wrong, and no step failed.
+
+| | Datagrams | 0.6.0 |
+|---|---|---|
+| Healthy, three runs | 1.13, 1.14; 1.15, 1.43; 1.12, 1.14. A fourth, just after the agents restarted: 1.32, 1.90 | 1.05, 1.07; 1.10, 1.33; 1.05, 1.06 |
+| 256 KiB a host | 1.84, 2.60 | 1.80, 3.28 |
+| One port at 20%, unannounced; 4 MiB | **1.31, 1.39** | 1.06, 1.14 |
+| 0.2% of packets lost | 1.27, 1.40 | 1.27, 1.38 |
+| 2% lost, 2% reordered and 2% doubled | 1.50, 1.64 | 2.18, 2.31 |
+| A host's clock is set ahead by 40 s | **3.9, 5.7, and so for every later job** | 1.10, 1.42 |
+| The same, 24 times on three hosts, after the fix below | 1.13, 1.24 | |
+
+**Setting a clock slowed the cluster fourfold, until its agents restarted.** The kernel stamps arrivals by the wall clock. A datagram that waited while the clock was set seemed 40 s old, and so its round trip
+seemed to have taken minus 40 s. That became the least round trip, which may rise by only 0.1 ms a second, so every later packet seemed to have queued and each window stayed at its least.
+The misdating was a known issue, and we had thought it harmless. Now no datagram counts as older than the first sight of the wall clock's present setting (`pump/native/arrival.h`).
+
+On healthy ports a host sent 8.1 MB in 8,900 packets for 7.3 MB of payload, so headers and receipts take 10%, where TCP's take about 5%. That is most of the gap in the first row.
+Beside the slow port `status` named no slow link, but gave several healthy ports as losing 2% of their packets.

@@ -8,8 +8,6 @@ from pathlib import Path
 
 import pytest
 
-from tests.open_bugs import still_open
-from tests.simulation.job import require
 from timeweave.agent import library
 from timeweave.agent.lanes import pack_lane
 from timeweave.agent.packets import SLOTS, Packets
@@ -17,10 +15,11 @@ from timeweave.agent.packets import SLOTS, Packets
 LOOPBACK = "127.0.0.1"
 STEPPED_CLOCK = """
 #include <time.h>
+int step_s;
 int __real_clock_gettime(clockid_t, struct timespec *);
 int __wrap_clock_gettime(clockid_t clock, struct timespec *time) {
     __real_clock_gettime(clock, time);
-    time->tv_sec += STEP_S * (clock == CLOCK_REALTIME);
+    time->tv_sec += step_s * (clock == CLOCK_REALTIME);
     return 0;
 }
 """
@@ -75,18 +74,19 @@ def test_more_than_a_batch_is_read_in_order_with_the_times_of_arrival():
     close(sender, receiver)
 
 
-BELIEVED = still_open("an age of under a minute is believed", "it looks older")
-
-
-@pytest.mark.parametrize("step_s", [3600, pytest.param(30, marks=BELIEVED)])
+@pytest.mark.parametrize("step_s", [3600, 30, 1])
 def test_a_step_of_the_wall_clock_misdates_no_datagram(tmp_path, monkeypatch, step_s):
-    (tmp_path / "clock.c").write_text(STEPPED_CLOCK.replace("STEP_S", str(step_s)))
+    (tmp_path / "clock.c").write_text(STEPPED_CLOCK)
     source = Path(library.__file__).with_name("native") / "packets.c"
     build = "cc", "-shared", "-fPIC", "-Wl,--wrap=clock_gettime", "-o", tmp_path / "stepped.so"
     subprocess.run([*build, source, tmp_path / "clock.c"], check=True)
-    monkeypatch.setattr("timeweave.agent.packets.native", ctypes.CDLL(str(tmp_path / "stepped.so")))
-    packets, began_s = Packets(own := bound()), time.monotonic()
-    packets.send([pack_lane("0.0.0.0", *own.getsockname())], b"vote")
-    ((_, arrived_s),) = read(packets)
+    stepped = ctypes.CDLL(str(tmp_path / "stepped.so"))
+    monkeypatch.setattr("timeweave.agent.packets.native", stepped)
+    packets = Packets(own := bound())
+    for ahead_s in (0, step_s):
+        began_s = time.monotonic()
+        packets.send([pack_lane("0.0.0.0", *own.getsockname())], b"vote")
+        ctypes.c_int.in_dll(stepped, "step_s").value = ahead_s
+        ((_, arrived_s),) = read(packets)
     close(packets)
-    require(arrived_s >= began_s, "it looks older than it is")
+    assert arrived_s >= began_s
