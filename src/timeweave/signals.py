@@ -12,7 +12,7 @@ import inspect
 import signal
 import sys
 from collections.abc import Iterator
-from functools import partial
+from functools import lru_cache, partial
 from itertools import pairwise
 from traceback import walk_tb
 from types import CodeType, FrameType
@@ -34,7 +34,8 @@ def is_handlers(error: BaseException) -> bool:
         return False
     frames = (frame for frame, _ in walk_tb(error.__traceback__))
     calls = list(pairwise(frames))
-    installed = {_code_of(signal.getsignal(number)) for number in _SIGNALS} if calls else set()
+    handlers = filter(callable, map(signal.getsignal, _SIGNALS if calls else ()))
+    installed = set(map(_code_of, handlers))
     return any(
         inner.f_code in installed
         or _was_passed(outer, inner)
@@ -94,6 +95,11 @@ def _may_have_rebound(outer: FrameType, inner: FrameType) -> bool:
         return False
     if code.co_name.startswith("__") and code.co_name != "__call__":  # as for an operator
         return False
+    return _rebinds_a_later_argument(code)
+
+
+@lru_cache
+def _rebinds_a_later_argument(code: CodeType) -> bool:
     count = code.co_argcount
     later = {*code.co_varnames[1:count], inspect.getargs(code).varargs}
     stores = (step for step in dis.get_instructions(code) if step.opname.startswith(_STORES))

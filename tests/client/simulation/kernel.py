@@ -80,12 +80,12 @@ class _Selector(selectors.SelectSelector):
 
     def select(self, timeout=None):
         poller, events, woken = select.poll(), [], False
-        keys = [key for key in self._fd_to_key.values() if _may_run(key.data[0])]
-        for fd in [key.fd for key in keys] + [sock.fileno() for sock in self.waiting.values()]:
+        for fd in [*self._fd_to_key, *[sock.fileno() for sock in self.waiting.values()]]:
             if fd >= 0:
                 poller.register(fd, select.POLLIN)
         if ready := dict(poller.poll(0)):
-            events = [(key, selectors.EVENT_READ) for key in keys if key.fd in ready]
+            keys = [key for fd, key in self._fd_to_key.items() if fd in ready]
+            events = [(key, selectors.EVENT_READ) for key in keys if _may_run(key.data[0])]
             for wake, sock in list(self.waiting.items()):
                 if sock.fileno() in ready:
                     del self.waiting[wake]
