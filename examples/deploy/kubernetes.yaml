@@ -103,7 +103,7 @@ spec:
             requests: {cpu: "2", memory: 1Gi} # raise these for ports of over 10 Gb/s
           securityContext: # it stays root only because the kubelet gives its two folders to root
             allowPrivilegeEscalation: false
-            capabilities: {drop: [ALL]}
+            capabilities: {drop: [ALL], add: [NET_ADMIN, NET_RAW]} # only nodes with several ports need these
           volumeMounts:
             - {name: cluster, mountPath: /run/timeweave, readOnly: true}
             - {name: sockets, mountPath: /run/timeweave/agents}

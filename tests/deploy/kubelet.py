@@ -98,8 +98,9 @@ def is_ready(address):
 
 
 def run_manual(title):
-    """Its `kubectl` lines are what this program plays."""
-    lines = printed("docs/deployment.md", title).replace("\\\n", " ").splitlines()
+    """Its `kubectl` lines are what this program plays. A command for a pod runs here instead."""
+    text = re.sub(r"kubectl exec .* -- ", "", printed("docs/deployment.md", title))
+    lines = text.replace("--dir /run/timeweave", "--dir cluster").splitlines()
     shell("\n".join(line for line in lines if "timeweave " in line and "kubectl" not in line))
 
 

@@ -76,9 +76,10 @@ def _note_revoked(path: Path, identity: str, revoked: Iterable[str]) -> str:
 @click.command()
 @click.argument("name")
 @click.option("-o", "--output", type=PATH, required=True, help="The folder to write.")
+@click.option("--offline", is_flag=True, help=f"Ask no controller. The folder works after {APPLY}.")
 @file_option
 @on_service()
-def grant(service: Service, name: str, output: Path, file: Path | None) -> None:
+def grant(service: Service, name: str, output: Path, offline: bool, file: Path | None) -> None:
     """Write a folder that lets its holder launch jobs and look at them, and nothing more.
 
     Launches can join each other only if their folders were granted under the same NAME.
@@ -91,6 +92,9 @@ def grant(service: Service, name: str, output: Path, file: Path | None) -> None:
     except OSError as error:
         raise InputError(f"cannot write {path}: {error.strerror}. Choose a --file") from None
     folder = state.write_granted(token, output).path
+    written = {"name": name, "grant": new, "folder": str(folder)}
+    if offline:
+        return service.show(written, f"Wrote {folder}, which works after {APPLY} of {path}.")
     try:
         # Only its own grant is sent, since this copy of the file may be an old one.
         request = api.Allow(new, is_first=listed.allowed == [new])
@@ -102,7 +106,7 @@ def grant(service: Service, name: str, output: Path, file: Path | None) -> None:
             f"wrote {folder} and listed it in {path}, but it works only after {APPLY}: {error}"
         ) from None
     text = f"Wrote {folder}. Make {name} its owner, to use it as TIMEWEAVE_DIR."
-    service.show({"name": name, "grant": new, "folder": str(folder)}, text)
+    service.show(written, text)
 
 
 @click.command()
