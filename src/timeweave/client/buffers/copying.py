@@ -14,24 +14,27 @@ from queue import SimpleQueue
 
 import numpy as np
 
+from timeweave.client.buffers.feeding import stream
 from timeweave.machine import cores
 
 Move = tuple[np.ndarray, np.ndarray]  # target and source, of one shape
 
 THREADS = min(cores(), 8)  # of one copy, with the thread that waits for it
 SHARE_BYTES = 1 << 19  # n threads need n * n times this: each costs a wake-up, and saves less
+STREAMED_BYTES = 2 << 20  # more would not stay in the cache, so its stores go past that
 
 
 class _Share:
     """Done by the first thread to come to it; any other waits for that one."""
 
-    def __init__(self, moves: list[Move]) -> None:
-        self._moves, self._lock = moves, threading.Lock()
+    def __init__(self, moves: list[Move], streams: bool) -> None:
+        self._moves, self._streams, self._lock = moves, streams, threading.Lock()
 
     def finish(self) -> None:
         with self._lock:
             for target, source in self._moves:
-                target[...] = source
+                if not (self._streams and stream(target, source)):
+                    target[...] = source
             self._moves = []
 
     def cancel(self) -> None:
@@ -43,7 +46,8 @@ class Copy:
     """The helpers only lend a hand, so it is finished even if they are busy, or never started."""
 
     def __init__(self, moves: list[Move], threads: int = THREADS) -> None:
-        self._shares = [_Share(share) for share in _divide(moves, threads)]
+        streams = sum(target.nbytes for target, _ in moves) >= STREAMED_BYTES
+        self._shares = [_Share(share, streams) for share in _divide(moves, threads)]
 
     def start(self, first: int = 0) -> None:
         for share in self._shares[first:]:

@@ -33,7 +33,18 @@ def _native() -> ctypes.CDLL:
     native.feeder_new.restype = c_void_p
     native.feeder_stop.argtypes = c_void_p, c_int
     native.feeder_start.argtypes = native.feeder_free.argtypes = (c_void_p,)
+    native.copy_streamed.argtypes = c_void_p, c_void_p, c_int64
     return native
+
+
+def stream(target: np.ndarray, source: np.ndarray) -> bool:
+    """Copy with stores that go past the cache. False, with nothing done, unless bytes will do."""
+    is_alike = target.dtype == source.dtype and target.shape == source.shape
+    is_plain = target.flags.carray and source.flags.c_contiguous and not has_gaps(target.dtype)
+    if not (is_alike and is_plain) or target.dtype.hasobject or np.may_share_memory(target, source):
+        return False
+    _native().copy_streamed(target.ctypes.data, source.ctypes.data, target.nbytes)
+    return True
 
 
 def feed_bytes(array: np.ndarray) -> int:

@@ -17,7 +17,7 @@ from timeweave.client.collectives.programs import Arguments, Compiler, Fed, Prog
 
 MAX_KEPT_PROGRAMS = 256
 MAX_KEPT_BYTES = 64 << 20  # of their scratch memory
-MAX_PROGRAM_BYTES = 4 << 20  # a larger call hides the time to compile, and gains by warm memory
+MAX_PROGRAM_BYTES = 20 << 20  # a larger call hides the time to compile, and gains by warm memory
 MAX_SEEN_KEYS = 4096
 
 

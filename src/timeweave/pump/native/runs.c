@@ -139,22 +139,34 @@ static Buffer *take_kept(Run *run, int32_t row) {
     return kept;
 }
 
-/* False if it has no memory. */
-static bool fold(Pump *pump, Run *run, Task *task) {
+Buffer *fold_begin(Pump *pump, Task *task) {
     const Row *row = row_of(task);
-    size_t length = (size_t)row->length;
-    Buffer *sum = row->partial < 0 ? run_keep(pump, run, length) : take_kept(run, row->partial);
-    if (row->partial < 0 && !sum) return false;
-    Buffer *addend = take_kept(run, row->addend);
-    unlock_for(pump, length);
-    if (row->partial < 0) sum_terms(run, row, sum->bytes);
-    if (sum && addend) sum_add(run->program->arithmetic, sum->bytes, addend->bytes, length);
-    if (sum && row->target >= 0) sum_finish(run, row, sum->bytes);
+    return row->partial < 0 ? run_keep(pump, task->run, (size_t)row->length) : take_kept(task->run, row->partial);
+}
+
+void fold_add(const Task *task, Buffer *sum, const uint8_t *addend) {
+    const Row *row = row_of(task);
+    if (row->partial < 0) sum_terms(task->run, row, sum->bytes);
+    if (sum && addend) sum_add(task->run->program->arithmetic, sum->bytes, addend, (size_t)row->length);
+    if (sum && row->target >= 0) sum_finish(task->run, row, sum->bytes);
+}
+
+void fold_end(Pump *pump, Task *task, Buffer *sum) {
+    if (row_of(task)->target >= 0) buffer_give(pump, sum);
+    else task->kept = sum;
+    task_done(pump, task);
+}
+
+static void fold(Pump *pump, Task *task) {
+    const Row *row = row_of(task);
+    Buffer *sum = fold_begin(pump, task);
+    if (row->partial < 0 && !sum) return;
+    Buffer *addend = take_kept(task->run, row->addend);
+    unlock_for(pump, (size_t)row->length);
+    fold_add(task, sum, addend ? addend->bytes : NULL);
     lock(pump);
     buffer_give(pump, addend);
-    if (row->target >= 0) buffer_give(pump, sum);
-    else task->kept = sum;
-    return true;
+    fold_end(pump, task, sum);
 }
 
 static void copy(Pump *pump, Run *run, const Row *row) {
@@ -180,10 +192,12 @@ void run_work(Pump *pump, Run *run) {
     } else {
         Task *task = OWNER(node, Task, line);
         int kind = row_of(task)->kind;
-        bool done = true;
-        if (kind == FOLD && !run->program->arithmetic.row_bytes) done = fold(pump, run, task);
-        else if (kind != JOIN) copy(pump, run, row_of(task));
-        if (done) task_done(pump, task);
+        if (kind == FOLD && !run->program->arithmetic.row_bytes) {
+            fold(pump, task);
+        } else {
+            if (kind != JOIN) copy(pump, run, row_of(task));
+            task_done(pump, task);
+        }
     }
     run_leave(pump, run);
 }

@@ -30,11 +30,15 @@ typedef struct {
     pthread_cond_t changed;
 } Feeder;
 
+API void copy_streamed(uint8_t *target, const uint8_t *source, int64_t length) {
+    stream_copy(target, source, (size_t)length);
+    stream_settle();
+}
+
 static void copy(const Feeder *feeder, int64_t from, int64_t to) {
     if (to > feeder->length) to = feeder->length; /* the rest is padding */
     if (from < 0 || from >= to) return;
-    stream_copy(feeder->target + from, feeder->source + from, (size_t)(to - from));
-    stream_settle();
+    copy_streamed(feeder->target + from, feeder->source + from, to - from);
 }
 
 /* Copies what is listed and does not lie before `floor`. False if it was cancelled. */
