@@ -36,6 +36,7 @@ from timeweave.remote.messages import GroupOrders, PlanKey
 
 MAX_HISTORY = 32
 MAX_LINES = 4096
+MENDING_FIRST_S = 2.0  # after a fault, for which repairs go before the groups that it has spared
 # Survivors start on the versions of a group that has ended. A job of 4,096 hosts leaves thousands.
 MOST_BEQUEATHED, BEQUEATHED_FOR_S = 8192, 3600.0
 ANY_CALL = PlanKey("all-to-all", 1, varying=True, direct=True)
@@ -48,13 +49,15 @@ class ActiveJob:
     """It is submitted, or has a running group."""
 
     record: Job | None = None
-    submitted: tuple[Demand, ...] = ()
+    submitted: dict[Demand, None] = field(default_factory=dict)
+    submitted_on: dict[tuple[str, ...], list[Demand]] = field(default_factory=dict)  # by hosts
     groups: set[str] = field(default_factory=set)
     needs: dict[Demand, Need] = field(default_factory=dict)
     joint: bool = False  # its groups are planned as one flow
     rebalanced: tuple[int, float] | None = None  # when its shares were last found too large
     rooms: Rooms = field(default_factory=Rooms)
     held: dict[Demand, str] = field(default_factory=dict)  # the plans of its record's answer
+    astray: dict[Demand, None] = field(default_factory=dict)  # those that have chosen another
     copies: dict[Demand, int] = field(default_factory=dict)  # as its submit gave them
     pins: dict[Demand, Pin] = field(default_factory=dict)
 
@@ -108,9 +111,11 @@ class Assignments:
         self._due: dict[Need, None] = {}
         self._to_record: dict[str, None] = {}  # jobs whose answers may have changed
         self._to_review: dict[Need, None] = {}
+        self._hit: dict[Need, None] = {}  # those of them that run on links which have changed
+        self._unwoken: dict[str, None] = {}  # roots whose news waits until repairs have started
         self._to_sum: set[str] = set()  # jobs whose joint plans have changed
         self._unplaced: dict[str, None] = {}  # groups
-        self._epoch, self._wiring, self._reviewed_s = -1, "", 0.0
+        self._epoch, self._wiring, self._reviewed_s, self._hit_s = -1, "", 0.0, 0.0
         self._crowds, self._working = np.zeros(0, int), np.zeros(0)
         self._lost: set[str] = set()  # versions, at the last look or since
         self._largest: set[str] = set()  # jobs, at the last review
@@ -156,12 +161,17 @@ class Assignments:
                 if need.plan and (need.job in borrowers or changed[need.links].any()):
                     self._to_review[need] = None
             changed[:], self._reviewed_s, self._largest = False, now_s, largest
-        while self._to_review and time.monotonic() - now_s < for_s:
-            self._judge(next(iter(self._to_review)))
+        is_mending = for_s < np.inf and now_s < self._hit_s + MENDING_FIRST_S
+        if not (is_mending and (self._hit or self._queue.has_blocked_to_start)):
+            self._wake()
+        rest = {} if is_mending and self._queue.has_blocked else self._to_review
+        while (needs := self._hit or rest) and time.monotonic() - now_s < for_s:
+            self._judge(next(iter(needs)))
             self.update()
+        self._queue.fault_s = np.inf if self._hit else self._hit_s
         for name in list(() if self._to_review else self._to_sum):
             self._sum_shares(name)
-        return bool(self._to_review)
+        return bool(self._hit or rest)
 
     def _sum_shares(self, name: str) -> None:
         """Once a job has settled, its flow gets a second look if its shares or weights are off."""
@@ -301,18 +311,28 @@ class Assignments:
             self.coordinators = Coordinators(self._catalog, cluster)
             self._groups.changed.update(dict.fromkeys(self._groups.live))
             self._due.update(dict.fromkeys(self.needs.values()))
-        before, self._working = self._working, cluster.working.copy()
-        changed = np.resize(before, len(self._working)) != self._working
+        working = cluster.working * np.where(cluster.ports(cluster.shunned_hosts()), -1, 1)
+        changed = np.resize(self._working, len(working)) != working
+        self._working, self._hit_s = working, time.monotonic()
 
-        def may_wait(need: Need) -> tuple[bool, bool]:
+        def is_hit(need: Need) -> bool:
             facts = need.plan.facts if need.plan else None
-            is_hit = not facts or facts.wiring != self._wiring or changed[facts.used].any()
-            return not need.groups, not is_hit
+            return not facts or facts.wiring != self._wiring or changed[facts.used].any()
 
-        self._to_review.update(dict.fromkeys(sorted(self.needs.values(), key=may_wait)))
+        needs = sorted(self.needs.values(), key=lambda need: not need.groups)
+        self._to_review.update(dict.fromkeys(needs))
+        self._hit.update((need, None) for need in needs if need.groups and is_hit(need))
         self.coordinators.review()
-        for name in self.served:
-            self._reissue(name)
+        for served in self.served.values():
+            served.orders = self._unwoken[served.root] = None
+        for group in {group for need in self._hit for group in need.groups} & self.served.keys():
+            self._reissue(group)
+        if not self._hit:
+            self._wake()
+
+    def _wake(self) -> None:
+        for root in _drained(self._unwoken):
+            self.orders_changed.notify(root)
 
     def _follow_plan(self, key: str) -> None:
         if plan := self._catalog.plans.get(key):
@@ -326,8 +346,8 @@ class Assignments:
 
     def _follow_job(self, name: str) -> None:
         job, record = self.active.setdefault(name, ActiveJob()), self._catalog.jobs.get(name)
-        before, submitted = job.record, tuple(self._groups.demands_of(name))
-        if submitted != job.submitted or (
+        before, submitted = job.record, dict.fromkeys(self._groups.demands_of(name))
+        if list(submitted) != list(job.submitted) or (
             before and record and before.submitted_at != record.submitted_at
         ):
             for demand in (*job.submitted, *submitted):
@@ -344,6 +364,9 @@ class Assignments:
         asked = self._catalog.wanted(name) or (record and self._catalog.company_of(record.answer))
         job.copies = dict(zip(asked.demands, asked.copies, strict=False)) if asked else {}
         job.record, job.submitted, self._moved[name] = record, submitted, None
+        job.submitted_on = {}
+        for demand in submitted:
+            job.submitted_on.setdefault(demand.hosts, []).append(demand)
         self.job_changed.notify(name)
 
     def _follow_group(self, name: str) -> None:
@@ -403,6 +426,7 @@ class Assignments:
             self._book_rooms(need, None)
             self._due.pop(need, None)
             self._to_review.pop(need, None)
+            self._hit.pop(need, None)
             need.priority = None
             self._queue.file(need)
         if job.record or job.groups:
@@ -423,6 +447,7 @@ class Assignments:
 
     def _judge(self, need: Need) -> None:
         self._to_review.pop(need, None)
+        self._hit.pop(need, None)
         name, demand, catalog = need.job, need.demand, self._catalog
         job, wanted, links = self.active[name], catalog.wanted(name), need.links
         had, requested = job.held.get(demand), bool(wanted and demand in wanted.members)
@@ -445,7 +470,9 @@ class Assignments:
         self._book_rooms(need, taken if holds_sums(demand) else None)
         self._look_for_room(need, now.rooms is not None)
         self._queue.file(need)
-        if (need.requested and need.answered) or (had and need.plan and need.plan.key != had):
+        if had and need.plan and need.plan.key != had:
+            job.astray[demand] = self._to_record[name] = None
+        if need.requested and need.answered:
             self._to_record[name] = None
         if not np.array_equal(links, need.links):
             self._unplaced.update(dict.fromkeys(need.groups))
@@ -532,9 +559,9 @@ class Assignments:
     def _switch(self, name: str, record: Job) -> None:
         job = self.active[name]
         chosen = (
-            (key, job.needs[demand].plan)
-            for demand, key in job.held.items()
-            if not job.needs[demand].requested
+            (job.held[demand], job.needs[demand].plan)
+            for demand in _drained(job.astray)
+            if demand in job.held and not job.needs[demand].requested
         )
         switches = {key: plan for key, plan in chosen if plan and plan.key != key}
         if not switches:

@@ -8,6 +8,7 @@ import logging
 import time
 from collections.abc import Awaitable, Iterable
 from functools import partial
+from math import inf
 from weakref import WeakSet
 
 from msgspec.structs import replace
@@ -34,7 +35,7 @@ from timeweave.errors import InputError, TimeweaveError, Unavailable
 
 log = logging.getLogger(__name__)
 
-TICK_S = 0.1
+TICK_S, BLOCKED_TICK_S = 0.1, 0.02
 BUDGET_PART = 0.5  # of the time limit, after which the planner is asked to finish
 MIN_FALLBACK_LIMIT_S = 60.0
 LOOK_EVERY_S = 0.25  # for agents and groups that have fallen silent
@@ -105,10 +106,14 @@ class Planning:
                     next_look_s = looking_s + min(took_s / DISPATCH_PART, TICK_S)
                 else:
                     self.poke()
-                # However often it is poked, this loop leaves half of the time to requests.
-                await asyncio.sleep(min(max(time.monotonic() - began_s, LEAST_REST_S), TICK_S))
+                # However often it is poked, this loop leaves half of the time to requests, unless
+                # it is still finding the groups that a fault has hit.
+                rest_s = 0 if self.queue.fault_s == inf else time.monotonic() - began_s
+                await asyncio.sleep(min(max(rest_s, LEAST_REST_S), TICK_S))
                 with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(TICK_S):
+                    async with asyncio.timeout(
+                        BLOCKED_TICK_S if self.queue.has_blocked else TICK_S
+                    ):
                         await self._poked.wait()
 
     async def problem(self, demand: Demand, basis: Basis) -> tasks.Problem:
@@ -227,6 +232,7 @@ class Planning:
 
         try:
             task = await batch.task(self._catalog, budget_s, solve.effort is Effort.THOROUGH)
+            solve.is_sent = True
             drafts = await self._pool.run(task, tasks.Drafts, limit_s)
             drafted = list(zip(batch.needs, drafts.schedules, strict=True))
             for need in (need for need, file in drafted if file == b""):
@@ -235,7 +241,7 @@ class Planning:
                     self._catalog.plans[held.key] = replace(held, rough=False)
             new = [(need, file) for need, file in drafted if file]
             rough = solve.effort is Effort.HASTY and (drafts.rough or batch.is_late)
-            parts = max(-(-len(new) // VETTED_AT_ONCE), min(len(new) // 2, self._pool.lanes))
+            parts = max(-(-len(new) // VETTED_AT_ONCE), min(len(new) // 2, 3 * self._pool.lanes))
             await _all(vet(new[part::parts], rough) for part in range(parts))
         except TimeweaveError as error:
             log.warning("solve failed", extra=fields | {"error": str(error)})

@@ -93,6 +93,10 @@ class Need:
         return self.plan is not None and self.plan.facts.joint
 
     @property
+    def is_broken_flow(self) -> bool:
+        return self.priority is Priority.BLOCKED and self.has_joint_plan
+
+    @property
     def desperate(self) -> bool:
         """Whether a fallback would be better than what it has."""
         return self.unanswered or self.standing is Standing.BROKEN

@@ -4,16 +4,15 @@ from __future__ import annotations
 
 import asyncio
 import time
-from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
 from timeweave.control.groups.running import Groups
-from timeweave.control.planning.assignment import Served
+from timeweave.control.planning.assignment import ActiveJob, Served
 from timeweave.control.planning.loop import Planning
 from timeweave.control.state.cluster import ClusterState
-from timeweave.control.state.records import Demand, Group
+from timeweave.control.state.records import Group
 from timeweave.errors import TimeweaveError
 from timeweave.remote.messages import (
     Assignment,
@@ -30,10 +29,10 @@ MAX_WAIT_S = 20.0
 MAX_OUTLINES = 8  # they travel in every table that a root sends to its members
 
 
-def _outlines(submitted: Sequence[Demand], served: Served) -> list[Outline]:
+def _outlines(job: ActiveJob, served: Served) -> list[Outline]:
     """Of a job with many groups, only those that are for this one."""
-    own = (it for it in submitted if len(submitted) <= MAX_OUTLINES or it.hosts == served.hosts)
-    return [it.outline for it in own]
+    own = job.submitted_on.get(served.hosts, ())
+    return [it.outline for it in (job.submitted if len(job.submitted) <= MAX_OUTLINES else own)]
 
 
 class Orders:
@@ -105,7 +104,7 @@ class Orders:
     def _orders(self, name: str, served: Served) -> GroupOrders:
         if served.orders:
             return served.orders
-        cluster, active = self._cluster, self._assignments.active.get(served.job)
+        cluster, active = self._cluster, self._assignments.active.get(served.job) or ActiveJob()
         offered, assignments = self._groups.offered.get(name, {}), []
         in_use = served.group.in_use
         # With no direct schedule to go on with, a wait for room could fail its call.
@@ -131,12 +130,12 @@ class Orders:
             cluster.settings.revision,
             cluster.topology.wiring,
             drained_links=np.flatnonzero(cluster.closed_links(served.hosts)).tolist(),
-            weight=active.record.weight if active and active.record else 1.0,
+            weight=active.record.weight if active.record else 1.0,
             coordinators=list(self._assignments.coordinators.of(name)),
             job=served.job,
-            submitted=any(it.hosts == served.hosts for it in active.submitted) if active else False,
+            submitted=served.hosts in active.submitted_on,
             silent_hosts=cluster.poor_relays(served.hosts),
-            outlines=_outlines(active.submitted if active else (), served),
+            outlines=_outlines(active, served),
             crowd=served.crowd,
             has_limits=bool(extent and (extent.avoid_links or extent.no_relay)),
         )

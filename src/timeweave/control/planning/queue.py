@@ -51,6 +51,7 @@ class Solving:
     began_s: float
     working: bool = True  # it holds a lane
     batch: dict[Need, int] = field(default_factory=dict)  # if joint: all, with their problems
+    is_sent: bool = False  # a batch's task has been made
     advanced_s: float = 0.0  # when some of a batch were last published
 
     @property
@@ -80,10 +81,22 @@ class Queue:
         self._kinds: list[Counter[Kind]] = [Counter() for _ in Priority]
         self._took_s: dict[Kind, float] = {}
         self._urgent_s = float("-inf")  # when there last was such work
+        self.fault_s = float("-inf")  # of the latest; infinite until all that it hit are filed
         self._starved = False  # somebody who waits for a schedule found no lane
 
     def __iter__(self) -> Iterator[Need]:
         return iter(self._filed)
+
+    @property
+    def has_blocked(self) -> bool:
+        return bool(self._waiting[Priority.BLOCKED])
+
+    @property
+    def has_blocked_to_start(self) -> bool:
+        """Whether some need of a flow is blocked, and no worker has been given it yet."""
+        given = {need for solve in self.solving if solve.is_sent for need in solve.batch}
+        waiting = (need for needs in self._waiting[Priority.BLOCKED].values() for need in needs)
+        return any(need.joint and need not in given for need in waiting)
 
     def file(self, need: Need) -> None:
         """Call it whenever a need's priority may have changed."""
@@ -203,7 +216,9 @@ class Queue:
                 fellows = (it for it in fellows if not _rests(it, now_s))
             batch = batch_of(first, fellows)
             waits_s = [now_s - need.since_s for need in batch]
-            gathered = min(waits_s) >= GATHER_S or max(waits_s) >= MAX_GATHER_S
+            is_broken = all(need.is_broken_flow for need in batch)
+            calm_s = now_s - self.fault_s if is_broken else min(waits_s)
+            gathered = calm_s >= GATHER_S or max(waits_s) >= MAX_GATHER_S
             if gathered and (settled or _pressing(first, max(waits_s))):
                 effort = Effort.THOROUGH if priority is Priority.SECOND_LOOK else Effort.HASTY
                 effort, problems = (
@@ -216,9 +231,13 @@ class Queue:
         return None
 
     def _fellows(self, need: Need, priority: Priority) -> Iterator[Need]:
-        """Those of its job that wait too. A second look is no reason to join more urgent work."""
+        """Those of its job that wait too. A second look is no reason to join more urgent work.
+
+        Nothing joins the repair of broken flows, which could then not be a short search.
+        """
         for other in Priority:
-            if priority <= other and (other is priority or other is not Priority.SECOND_LOOK):
+            joins = priority < other < Priority.SECOND_LOOK and not need.is_broken_flow
+            if other is priority or joins:
                 yield from self._waiting[other].get(need.job, ())
 
     def _longest_first(self, needs: Collection[Need]) -> Iterator[Need]:

@@ -16,9 +16,8 @@ from timeweave.model.graph import MOST_CLASSES, meet, spread
 from timeweave.model.routes import shared_table
 from timeweave.model.topology import Topology
 
-MAX_CACHED = 16_384
+MAX_CACHED, MOST_INTACT = 16_384, 4096
 MOST_LISTED_LEAVES = 64  # with more, listing each pair's routes would hold the leader up
-NO_SWITCHES = np.zeros(0, np.int64)
 
 Arc = tuple[int, int, list[int]]  # its ends, and the links that it stands for
 
@@ -115,22 +114,23 @@ def claim(
 
     Paths pass through other hosts only if the job cannot do without them.
     """
-    nodes = np.arange(len(topology.names))
-    member, switch = np.isin(nodes, hosts, kind="table"), nodes >= len(topology.hosts)
-    relays = _relays(topology, no_relay)
-    tail, head = topology.tail, topology.head
     if len(hosts) == 1:
         return np.zeros_like(usable)
+    member, switch = np.zeros((2, len(topology.names)), bool)
+    member[list(hosts)] = switch[len(topology.hosts) :] = True
+    relays, tail, head = _relays(topology, no_relay), topology.tail, topology.head
     inside, lower, upper = member | switch, np.minimum(tail, head), np.maximum(tail, head)
-    near = usable & inside.take(lower) & inside.take(upper)
-    own, switched = near & (lower < len(topology.hosts)), near & (upper >= len(topology.hosts))
-    links, complete = _shortest_paths(topology, hosts, switched, transit=switch)
+    own = usable & member.take(lower) & inside.take(upper)
+    ports = np.flatnonzero(own & (upper >= len(topology.hosts)))
     trunks = (lower >= len(topology.hosts)) & (topology.rate > 0)
-    leaves = np.unique(upper[own & switched])
-    if not usable[trunks].all() and not (
-        complete
-        and _as_near(topology, hosts, switched, trunks)
-        and not _unoffered(topology, leaves, usable & trunks).any()
+    key = topology.wiring, tuple(hosts), ports.tobytes()
+    intact = _intact[key] = _intact.get(key) or _Intact(topology, hosts, ports, trunks)
+    links, complete, left = np.zeros_like(usable), intact.complete, intact.left_by(usable)
+    links[left if left is not None else []] = True
+    if not usable[trunks].all() and (
+        not complete
+        or left is None
+        or _unoffered(topology, np.unique(upper[ports]), usable & trunks).any()
     ):
         offered = _Offered(topology, usable, trunks)
         found = (offered.between(hosts, passing) for passing in (member & relays, relays))
@@ -156,23 +156,44 @@ def joined_pairs(
 
 
 def _relays(topology: Topology, no_relay: Sequence[int]) -> np.ndarray:
-    nodes = np.arange(len(topology.names))
-    barred = np.isin(nodes, [*no_relay, *np.flatnonzero(topology.relay_buffer == 0)])
-    return (nodes >= len(topology.hosts)) | ~barred
+    relays = np.append(topology.relay_buffer > 0, np.ones(len(topology.switches), bool))
+    relays[[host for host in no_relay if host < len(topology.hosts)]] = False
+    return relays
 
 
-def _as_near(
-    topology: Topology, hosts: Sequence[int], switched: np.ndarray, trunks: np.ndarray
-) -> bool:
-    """Whether all pairs keep a route of the fewest hops. The fabric may offer no longer one."""
-    switch = np.arange(len(topology.names)) >= len(topology.hosts)
-    now, whole = (
-        [level[list(hosts)] for level in _levels(*_ends(topology, links), hosts, switch)]
-        for links in (switched, switched | trunks)
-    )
-    return all(np.array_equal(*pair) for pair in zip(now, whole, strict=False))
+class _Intact:
+    """The shortest paths between some hosts' ports while all trunks work, as a small graph.
+
+    A dead switch has the claims of hundreds of groups found again, before any can be replanned.
+    """
+
+    def __init__(
+        self, topology: Topology, hosts: Sequence[int], ports: np.ndarray, trunks: np.ndarray
+    ) -> None:
+        switch, usable = np.arange(len(topology.names)) >= len(topology.hosts), trunks.copy()
+        usable[ports] = True
+        on_path, self.complete = _shortest_paths(topology, hosts, usable, switch)
+        self._links = np.flatnonzero(on_path).astype(np.int32)
+        nodes = np.unique(np.concatenate([hosts, *_ends(topology, on_path)]))
+        self._ends = nodes.searchsorted(_ends(topology, on_path)).astype(np.int32)
+        self._hosts, self._transit = nodes.searchsorted(hosts).tolist(), switch[nodes]
+
+    def left_by(self, usable: np.ndarray) -> np.ndarray | None:
+        """Their links, or None if a pair has lost them all. The fabric may offer no longer path."""
+        if (works := usable[self._links]).all():
+            return self._links
+        ends, hosts = self._ends.astype(np.int64), self._hosts
+        tail, head = np.ascontiguousarray(ends[:, works])
+        now = _levels(tail, head, hosts, self._transit)
+        whole = _levels(ends[0], ends[1], hosts, self._transit)
+        if len(now) != len(whole) or any(
+            (one[hosts] != other[hosts]).any() for one, other in zip(now, whole, strict=True)
+        ):
+            return None
+        return self._links[works][_on_shortest_paths(tail, head, hosts, self._transit)[0]]
 
 
+_intact: LRUCache[tuple[object, ...], _Intact] = LRUCache(MOST_INTACT)
 _parted: LRUCache[tuple[str, bytes], dict[int, np.ndarray]] = LRUCache(16)
 
 
@@ -180,17 +201,14 @@ def _unoffered(topology: Topology, leaves: np.ndarray, trunks: np.ndarray) -> np
     """For each first leaf and each last one that has too many shortest paths to offer them all,
     whether these trunks leave none of those that are offered.
     """
-    graph, found = shared_table(topology).graph, np.zeros((len(leaves), len(leaves)), bool)
+    graph, whole = shared_table(topology).graph, np.zeros(len(topology.names), bool)
     parted = _parted.setdefault((topology.wiring, np.packbits(trunks).tobytes()), {})
-    for column, last in enumerate(leaves.tolist()):
-        if last not in parted:
-            is_cut_down = graph.class_count(last) == MOST_CLASSES
-            parted[last] = (
-                np.flatnonzero(graph.parted(last, trunks)) if is_cut_down else NO_SWITCHES
-            )
-        if len(parted[last]):
-            found[:, column] = np.isin(leaves, parted[last])
-    return found
+    for last in set(leaves.tolist()) - parted.keys():
+        is_cut_down = graph.class_count(last) == MOST_CLASSES
+        cut_off = graph.parted(last, trunks) if is_cut_down else whole
+        parted[last] = np.packbits(cut_off)
+    rows = np.array([parted[last] for last in leaves.tolist()], np.uint8, ndmin=2)
+    return np.unpackbits(rows, axis=1)[: len(leaves), leaves].T.astype(bool)
 
 
 class _Offered:

@@ -15,6 +15,7 @@ from __future__ import annotations
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 from timeweave.control.state.records import Demand, Facts, Place, Plan
@@ -176,15 +177,23 @@ class Rooms:
     def _offers(
         self, demand: Demand, buffers: Sequence[int], is_alone: bool
     ) -> Iterator[tuple[int, int, int]]:
+        copies = self._copies if self._is_tight else {}
         for host, whole in zip(demand.hosts, buffers, strict=True):
             groups = {demand.place: 0}
             for other, room in self._on[host].items():
                 groups[other.place] = max(room, groups.get(other.place, 0))
-            rooms, own = groups.values(), groups[demand.place]
-            taken = sum(room * self._count(place) for place, room in groups.items())
-            even, spare = whole // self._count(*groups), max(whole - taken, 0)
-            safe = min(even, max(whole // 2, AMPLE_BYTES))
-            if own < even < max(rooms) and not is_alone:
-                short = self._count(*(place for place, room in groups.items() if room < even))
-                safe = min(safe, own + spare // short)
-            yield even, own + spare // self._count(demand.place), safe
+            counted = tuple((room, copies.get(place, 1)) for place, room in groups.items())
+            yield _offer_on_host(whole, counted, is_alone)
+
+
+@lru_cache(1024)  # most of a job's hosts are alike
+def _offer_on_host(
+    whole: int, groups: tuple[tuple[int, int], ...], is_alone: bool
+) -> tuple[int, int, int]:
+    """As in an `Offer`. Each set of twins has its room and its number, and the first asks."""
+    (own, copies), taken = groups[0], sum(room * count for room, count in groups)
+    even, spare = whole // sum(count for _, count in groups), max(whole - taken, 0)
+    safe = min(even, max(whole // 2, AMPLE_BYTES))
+    if own < even < max(room for room, _ in groups) and not is_alone:
+        safe = min(safe, own + spare // sum(count for room, count in groups if room < even))
+    return even, own + spare // copies, safe

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from timeweave.control.planning.batches import Kind, go_together, kind_of, loads_of
-from timeweave.control.planning.needs import Need, Priority
+from timeweave.control.planning.needs import Need
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import ClusterState
 from timeweave.control.state.records import Basis, Plan
@@ -41,7 +41,7 @@ class Batch:
         self.needs = sorted(bases, key=lambda it: (repr(kind_of(it.demand)), it.demand.hosts))
         self.bases, self._starts, self.rooms = bases, starts, rooms
         self._text, self._slowdown = cluster.text, cluster.settings.slowdown
-        self.mends = all(it.priority is Priority.BLOCKED and it.has_joint_plan for it in bases)
+        self.mends = all(it.is_broken_flow for it in bases)
         self._shunned = cluster.shunned_hosts()
         wiring, first = cluster.topology.wiring, next(iter(bases))
         replaced = {plan.demand for plan in starts.values() if plan}  # earlier generations' too

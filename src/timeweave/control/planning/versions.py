@@ -45,6 +45,7 @@ class Versions:
 
     def all(self) -> list[VersionInfo]:
         """Oldest first."""
+        self._planning.catch_up()
         in_use = self._in_use()
         return [_info(plan, plan.version in in_use) for plan in self._by_version().values()]
 
@@ -96,6 +97,7 @@ class Versions:
 
     def collect(self, request: Collect) -> list[str]:
         """Their files stay until the next sweep."""
+        self._planning.catch_up()
         in_use = self._in_use()
         if busy := in_use.intersection(request.versions):
             raise Refused(f"version {min(busy)} is in use; nothing was collected", 409)
@@ -181,7 +183,7 @@ class Versions:
         return {plan.version: plan for plan in plans}
 
     def _in_use(self) -> set[str]:
-        self._planning.catch_up()
+        self._planning.refresh()
         needs, catalog = self._planning.assignments.needs.values(), self._catalog
         keys = [key for job in catalog.jobs.values() for key in job.answer.plans]
         keys += (key for job in catalog.jobs.values() for pin in job.pins for key in pin.plans)

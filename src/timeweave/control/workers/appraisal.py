@@ -12,6 +12,7 @@ from timeweave.control.workers.facts import prices_of
 from timeweave.control.workers.together import shared_by, workload_on
 from timeweave.errors import InputError
 from timeweave.model.schedule_file import decode_schedule
+from timeweave.model.workload_checks import check_workload
 from timeweave.plan.forest.planner import free_flow, thread_pool
 from timeweave.plan.forest.proofs import Proof
 from timeweave.plan.forest.strands import Call
@@ -25,7 +26,7 @@ MOST_CERTIFICATES = 4  # of schedules that were solved alone; those of the large
 
 def appraise(task: tasks.Appraise) -> tasks.Appraisal:
     options = Options(deadline=time.monotonic() + PROVING_S)
-    shared = shared_by(task.topology, task.slowdown, task.basis, task.calls[0])
+    shared = check_workload(shared_by(task.topology, task.slowdown, task.basis, task.calls[0]))
     load, certificates = np.frombuffer(task.load).copy(), []
     for call in (call for call in task.calls if call.previous):
         schedule = decode_schedule(call.previous)

@@ -18,6 +18,8 @@ from pathlib import Path
 from timeweave.control.workers.tasks import NUMBER
 from timeweave.machine import die_with_parent
 
+COLLECT_EVERY_OBJECTS = 50_000  # a topology's links alone would cause many collections in a task
+
 
 def serve(warm_up: Callable[[], None], reply_to: Callable[[bytes], bytes]) -> None:
     """Runs until the pool closes standard input, which is a socket."""
@@ -27,6 +29,7 @@ def serve(warm_up: Callable[[], None], reply_to: Callable[[bytes], bytes]) -> No
     if threading.active_count() > 1:
         raise RuntimeError("the planner left a thread running, so a fork of it could hang")
     gc.freeze()  # or a worker's first collection would copy every shared page
+    gc.set_threshold(COLLECT_EVERY_OBJECTS)
     pool = socket.socket(fileno=os.dup(0))
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     pool.send(b"!")

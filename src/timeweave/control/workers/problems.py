@@ -35,16 +35,16 @@ def on_enough(problem: tasks.Problem, find: Callable[[Workload], T]) -> T:
     basis, least = problem.basis, 0.0
     for wider in WIDER_SHARES:
         try:
-            return find(workload_for(problem, least))
+            return find(check_workload(workload_for(problem, least)))
         except (InputError, InvalidSchedule):
             if (basis.shares[basis.factors > 0] >= 1).all() and (least or not problem.rooms):
                 raise
             least = wider
-    return find(workload_for(problem, least))
+    return find(check_workload(workload_for(problem, least)))
 
 
 def workload_for(problem: tasks.Problem, least_share: float = 0.0) -> Workload:
-    """The demand on the rates and relay buffers that are really the job's."""
+    """The demand on the rates and relay buffers that are really the job's. It is not checked."""
     topology, basis = cluster_topology(problem.topology, problem.slowdown), problem.basis
     shares = np.maximum(basis.shares, least_share)
     topology = with_buffer_shares(topology, shares)
@@ -73,4 +73,4 @@ def workload_for(problem: tasks.Problem, least_share: float = 0.0) -> Workload:
     cost_s = max(workload.message_cost_s, headers_s)
     no_relay = {*workload.no_relay, *(topology.index[host] for host in basis.no_relay)}
     workload = replace(workload, avoid_links=avoided, no_relay=tuple(sorted(no_relay)))
-    return check_workload(replace(workload, varying=varying, message_cost_s=cost_s))
+    return replace(workload, varying=varying, message_cost_s=cost_s)

@@ -17,11 +17,12 @@ from timeweave.model.schedule import Schedule
 from timeweave.model.schedule_file import decode_schedule, encode_schedule
 from timeweave.model.share import Amounts, Share, share_of
 from timeweave.model.workload import Workload
+from timeweave.parallel import each_of
 from timeweave.plan.forest.groups import GroupCall, plan_groups
 from timeweave.plan.options import Options
 
 
-def solve_together(task: tasks.Together) -> tasks.Drafts:
+def solve_together(task: tasks.Together, may_fork: bool) -> tasks.Drafts:
     options = Options(deadline=time.monotonic() + task.budget_s, streamed=True, mends=task.mends)
     first = task.calls[0]
     shared = shared_by(task.topology, task.slowdown, task.basis, first)
@@ -33,11 +34,17 @@ def solve_together(task: tasks.Together) -> tasks.Drafts:
     cut_short = options.cut_short.is_set()
     fallback = not task.budget_s or (cut_short and ratio > FALLBACK_RATIO)
     asked = workload_of(first.demand, cluster_topology(task.topology, task.slowdown), first.matrix)
-    files: list[bytes | None] = [None] * len(calls)
-    for place, schedule in found.items():
-        stays = task.second_look and _is_like(calls[moving[place]].previous, schedule)
-        labelled = replace(_in_cluster(schedule, asked), fallback=fallback)
-        files[moving[place]] = b"" if stays else encode_schedule(labelled)
+    makers = {moving[place]: make for place, make in found.items()}
+
+    def file_of(number: int) -> bytes | None:
+        if number not in makers:
+            return None
+        schedule = makers[number]()
+        if task.second_look and _is_like(calls[number].previous, schedule):
+            return b""
+        return encode_schedule(replace(_in_cluster(schedule, asked), fallback=fallback))
+
+    files = each_of(file_of, list(calls), may_fork)
     rough = (cut_short and ratio > ROUGH_RATIO) or (task.mends and ratio > FALLBACK_RATIO)
     return tasks.Drafts(files, ratio, rough)
 
@@ -51,13 +58,15 @@ def shared_by(topology: bytes, slowdown: float, basis: Basis, call: tasks.Call) 
 def workload_on(shared: Workload, call: tasks.Call) -> Workload:
     unlimited = structs.replace(call.demand, avoid_links=(), no_relay=())
     own = workload_of(unlimited, shared.topology, call.matrix)
-    return replace(
+    own = replace(
         own,
         varying=own.varying or shared.varying,
         avoid_links=shared.avoid_links,
         no_relay=shared.no_relay,
         message_cost_s=max(own.message_cost_s, shared.message_cost_s),
     )
+    vars(own)["rate"] = shared.rate  # or each of hundreds would make its own copy
+    return own
 
 
 def _call(call: tasks.Call, shared: Workload) -> GroupCall:

@@ -38,6 +38,7 @@ from timeweave.model.share import Share, share_of
 from timeweave.model.topology import Topology
 from timeweave.model.topology_file import decode_topology
 from timeweave.model.workload import WIDE_HOSTS, Workload
+from timeweave.model.workload_checks import check_workload
 from timeweave.plan import api, warm
 from timeweave.plan.forest.cutting import is_wide
 from timeweave.plan.options import Options
@@ -244,19 +245,20 @@ def prepare(task: tasks.Prepare) -> None:
     whole = pack_by_link(np.ones(len(topology.rate)))
     demand = Demand("all-to-all", hosts, (1,) * len(hosts), 1024 * len(hosts))
     problem = tasks.Problem(task.topology, task.slowdown, Basis("", whole, whole), demand, b"")
-    workload = workload_for(problem)
+    workload = check_workload(workload_for(problem))
     schedule, _ = api.plan(workload, Options(deadline=time.monotonic()))
     _slices(schedule, tasks.Cut(b"", ""))
     on_share = replace(schedule.workload, topology=share_of(schedule, topology))
     decode_schedule(encode_schedule(replace(schedule, workload=on_share)))
 
 
-def perform(task: tasks.Task) -> object:
+def perform(task: tasks.Task, may_fork: bool = False) -> object:
+    """`may_fork` is as in `each_of`."""
     match task:
         case tasks.Solve():
             return solve(task)
         case tasks.Together():
-            return solve_together(task)
+            return solve_together(task, may_fork)
         case tasks.Vet():
             return vet(task)
         case tasks.Appraise():
@@ -276,7 +278,7 @@ def perform(task: tasks.Task) -> object:
 
 def _reply_to(request: bytes) -> tasks.Reply:
     try:
-        answer = perform(msgspec.msgpack.decode(request, type=tasks.Task))
+        answer = perform(msgspec.msgpack.decode(request, type=tasks.Task), may_fork=True)
         return tasks.Reply(msgspec.Raw(msgspec.msgpack.encode(answer)))
     except InputError as error:
         return tasks.Reply(error=str(error), bad_input=True)

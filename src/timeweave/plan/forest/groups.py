@@ -6,9 +6,10 @@ share of a link is its part of the bytes that the calls of its own kind put ther
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Executor
 from dataclasses import replace
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -36,8 +37,13 @@ class GroupCall(NamedTuple):
 
 
 class Planned(NamedTuple):
-    schedules: dict[int, Schedule]  # not yet verified, by call; none for one that needs a relay
+    # By call, what makes its schedule, which is not yet verified. One that needs a relay has none.
+    makers: dict[int, Callable[[], Schedule]]
     ratio: float  # of the fullest link's time, with the kept bytes, to the least that is possible
+
+    @property
+    def schedules(self) -> dict[int, Schedule]:
+        return {number: make() for number, make in self.makers.items()}
 
 
 def plan_groups(
@@ -54,12 +60,12 @@ def plan_groups(
     with thread_pool() as threads:
         while left:
             try:
-                schedules, ratio = _plan(list(left.values()), kept, shunned, options, threads)
+                makers, ratio = _plan(list(left.values()), kept, shunned, options, threads)
             except NeedsRelay as error:
                 options.say(f"{len(error.calls)} groups will be solved alone, since {error}")
                 left = {n: left[n] for place, n in enumerate(left) if place not in error.calls}
             else:
-                return Planned(dict(zip(left, schedules, strict=True)), ratio)
+                return Planned(dict(zip(left, makers, strict=True)), ratio)
     return Planned({}, 1.0)
 
 
@@ -69,7 +75,7 @@ def _plan(
     shunned: Sequence[int],
     options: Options,
     threads: Executor,
-) -> tuple[list[Schedule], float]:
+) -> tuple[list[Callable[[], Schedule]], float]:
     shared, copies = groups[0].workload, [group.copies for group in groups]
     nothing = np.zeros(len(shared.rate))
     load = sum(kept.values(), nothing)
@@ -82,15 +88,20 @@ def _plan(
         Call(workload, it.copies, it.rooms, _usable(it.previous, shared), kinds.get(it.kind))
         for workload, it in zip(workloads, groups, strict=True)
     ]
-    proof = Proof(workloads, options, copies, load, threads)
+    # A repair is judged by the cuts alone. Trying certificates would take as long as its search.
+    proof = Proof(
+        workloads, Options(deadline=0) if options.mends else options, copies, load, threads
+    )
     guests = np.ones(len(shared.in_job), bool)
     guests[list(shunned)] = False
     while True:
         flow = agents_flow(calls, guests, proof, options, threads)
         whole_s = flow.time_s()
-        flow = Flow.of([_fitted(sends, whole_s) for sends in flow.sends], load)
-        whole_s = flow.time_s()
-        if not any(over := [_overfills(sends, whole_s) for sends in flow.sends]):
+        if any(over := [_overfills(sends, whole_s) for sends in flow.sends]):
+            flow = Flow.of([_fitted(sends, whole_s) for sends in flow.sends], load)
+            whole_s = flow.time_s()
+            over = [_overfills(sends, whole_s) for sends in flow.sends]
+        if not any(over):
             break
         straight = (_holds_no_sums(call) for call, it in zip(calls, over, strict=True) if it)
         if guests.any() and any(straight):
@@ -102,11 +113,11 @@ def _plan(
     loads = {kind: kept.get(kind, nothing).copy() for kind in numbers}
     for group, sends in zip(groups, flow.sends, strict=True):
         loads[group.kind][sends.load.at] += sends.load.values * group.copies
-    schedules = [
-        _on_its_share(sends, loads[group.kind], group, whole_s, proof.parts)
+    makers: list[Callable[[], Schedule]] = [
+        partial(_on_its_share, sends, loads[group.kind], group, whole_s, proof.parts)
         for group, sends in zip(groups, flow.sends, strict=True)
     ]
-    return schedules, whole_s / proof.aim_s
+    return makers, whole_s / proof.aim_s
 
 
 def _usable(previous: Schedule | None, shared: Workload) -> Schedule | None:
@@ -118,7 +129,8 @@ def _without_cramped_relays(call: GroupCall) -> Workload:
     workload = call.workload
     least = workload.experts.least_buffer_bytes if workload.experts else 0
     least = max(least, workload.collective == "reduce-scatter")
-    cramped = np.array(workload.hosts)[call.rooms < least].tolist()
+    if not (cramped := np.array(workload.hosts)[call.rooms < least].tolist()):
+        return workload
     return replace(workload, no_relay=tuple(sorted({*workload.no_relay, *cramped})))
 
 
