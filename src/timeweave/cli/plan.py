@@ -126,6 +126,7 @@ def plan(
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     refuse_to_overwrite(workload_dir, output)
     atexit.register(gc.freeze)  # spares a last collection of all that numba has imported
+    gc.set_threshold(100_000)  # a large topology is many objects, and none is garbage
     with progress_bar() as progress:
         from timeweave.model.mix import Mix
         from timeweave.model.schedule_file import save_schedule

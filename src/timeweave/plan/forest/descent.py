@@ -52,7 +52,10 @@ class Descent:
                 self._mix()
             price, soft_s = search.mean_price.copy(), search.usual_s
             self._polish()
-            if not self._is_near() and soft_s > self._aim_s * (1 + self._goal) / 2:
+            if (
+                not (self._is_near() or self._expired())
+                and soft_s > self._aim_s * (1 + self._goal) / 2
+            ):
                 self._prove(price, tuning.PRICE_STEPS * search.shape.is_free)
             self._keep()
             log.debug("round %d: %.6g s over %.6g s", turn, search.time_s, self._proof.bound_s)

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from concurrent.futures import Executor
 from dataclasses import replace
 
 import numpy as np
@@ -152,11 +151,11 @@ class Sends:
         return Amounts.of(room)
 
 
-def sends_of(strands: Strands, options: Options, is_free: bool, threads: Executor) -> list[Sends]:
+def sends_of(strands: Strands, options: Options, is_free: bool) -> list[Sends]:
     """For each call. With `is_free`, its repeats are chosen anew for the depth of its trees."""
     call = strands.records["call"]
     owns = np.split(np.argsort(call, kind="stable"), np.bincount(call).cumsum()[:-1])
-    return list(threads.map(lambda own: sends_of_call(strands, own, options, is_free), owns))
+    return [sends_of_call(strands, own, options, is_free) for own in owns]
 
 
 def sends_of_call(strands: Strands, own: np.ndarray, options: Options, is_free: bool) -> Sends:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
-from concurrent.futures import Executor
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -43,11 +42,11 @@ def plan_whole(workloads: Sequence[Workload], options: Options, is_free: bool = 
     with thread_pool() as threads:
         proof, schedules = Proof(ruled, options, copies, threads=threads), []
         if is_free and may_repeat(ruled[0], options) and not options.streamed:
-            schedules = _in_finer_pieces(free_flow(calls, proof, options, threads), threads)
+            schedules = _in_finer_pieces(free_flow(calls, proof, options, threads))
             if not schedules:
                 options.say("the relay buffers are too small for deep trees; trying shallow ones")
         while not schedules:
-            schedules = _timed(shallow_flow(calls, proof, options, threads), threads)
+            schedules = _timed(shallow_flow(calls, proof, options, threads))
             if any(over := _overfull(calls, schedules)):
                 calls, schedules = _sent_straight(calls, over), []
     return JointPlan([schedules[number] for number in set_of], proof.price)
@@ -84,11 +83,9 @@ def _with_gateways(workloads: Sequence[Workload], copies: Sequence[int]) -> list
     return [replace(each, no_relay=shared.no_relay) if each.experts else each for each in ruled]
 
 
-def _timed(flow: Flow, threads: Executor) -> list[Schedule]:
-    def timed(sends: Sends, time_s: float) -> Schedule:
-        return finished(sends.schedule(time_s))
-
-    return list(threads.map(timed, flow.sends, _sending_times_s(flow).tolist()))
+def _timed(flow: Flow) -> list[Schedule]:
+    times_s = zip(flow.sends, _sending_times_s(flow).tolist(), strict=True)
+    return [finished(sends.schedule(time_s)) for sends, time_s in times_s]
 
 
 def _sending_times_s(flow: Flow) -> np.ndarray:
@@ -119,10 +116,10 @@ def _overfull(calls: Sequence[Call], schedules: Sequence[Schedule]) -> list[bool
     return [bool((held[room.at] > buffers[room.at]).any()) for room in rooms]
 
 
-def _in_finer_pieces(flow: Flow, threads: Executor) -> list[Schedule]:
+def _in_finer_pieces(flow: Flow) -> list[Schedule]:
     """Calls that overfill a relay get smaller pieces. Empty if those cannot be small enough."""
     calls = [sends.call for sends in flow.sends]
-    while any(over := _overfull(calls, schedules := _timed(flow, threads))):
+    while any(over := _overfull(calls, schedules := _timed(flow))):
         pairs = list(zip(flow.sends, over, strict=True))
         if not any(it and sends.later for sends, it in pairs):
             return []

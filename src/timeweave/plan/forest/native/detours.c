@@ -99,7 +99,8 @@ static void try_leaf(Search *search, int state, int far) {
 static void leave_near_leaf(Search *search, int state) {
     const Fabric *fabric = search->fabric;
     int leaves = (int)fabric->leaves;
-    if (search->breadth == EXHAUSTIVE || leaves <= SAMPLED_LEAVES) {
+    bool may_roam = search->breadth != NEARBY || search->paths < NEARBY_PATHS;
+    if (search->breadth == EXHAUSTIVE || (may_roam && leaves <= SAMPLED_LEAVES)) {
         for (int far = 0; far < leaves; far++)
             try_leaf(search, state, far);
         return;
@@ -108,7 +109,7 @@ static void leave_near_leaf(Search *search, int state) {
     for (int at = count_of(ports, search->aim); at--;)
         try_leaf(search, state, fabric->leaf[links_of(ports, search->aim)[at]]);
     try_leaf(search, state, state - (int)fabric->hosts);
-    for (int turn = 0; turn < SAMPLED_LEAVES; turn++)
+    for (int turn = 0; may_roam && turn < SAMPLED_LEAVES; turn++)
         try_leaf(search, state, draw(search->tree->lane, leaves));
 }
 
@@ -123,8 +124,7 @@ static void leave(Search *search, int state) {
         for (int at = count_of(fabric->ports[search->near], state); at--;)
             cross(search, state, hosts + fabric->leaf[links[at]], links[at]);
     } else if (state < hosts + leaves) {
-        if (search->breadth != NEARBY || search->paths < NEARBY_PATHS)
-            leave_near_leaf(search, state);
+        leave_near_leaf(search, state);
     } else {
         Lists ports = fabric->leaf_ports[!search->near];
         const int32_t *links = links_of(ports, state - hosts - leaves);
