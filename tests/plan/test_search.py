@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from benchmarks import fabrics
+from benchmarks import clusters, fabrics
 from tests.graphs import COLLECTIVES, KINDS, random_workload
 from tests.plan.test_joint import call
 from tests.verify.test_joint_bound import mix_of
@@ -16,6 +16,7 @@ from timeweave.model.mix import MixSchedule
 from timeweave.model.mix_file import decode_mix, encode_mix
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.plan import api
+from timeweave.plan.forest.proofs import Proof
 from timeweave.plan.forest.whole import plan_whole
 from timeweave.plan.mix.planner import plan_mix
 from timeweave.plan.options import Options
@@ -111,3 +112,21 @@ def test_a_call_that_is_long_in_flight_goes_first_on_a_link_that_it_shares():
     short, long = call(topology, "all-to-all", (0, 2), 10**6), call(topology, "all-to-all", (0, 1))
     # The port needs 9.4 ms for both. If both sent to the end, the flight would add 2 ms.
     assert refined(short, long)[1].finish_s < 1.03 * (10**6 + (8 << 20)) / 1e9
+
+
+def test_pairs_find_the_few_cables_that_bridge_their_racks():
+    topology = clusters.with_bridges(clusters.leaf_spine(16, 4, 2), servers=4)
+    job = call(topology, "all-to-all", range(0, 64, 2), shard_bytes=64 << 20)
+    assert refined(job)[1].finish_s < 1.03 * api.bound_s(job)
+
+
+def test_one_host_whose_ports_are_left_free_does_not_spoil_a_certificate():
+    """The members need every port. A spare host's is far too slow to help them."""
+    hosts = tuple(Host(f"h{n}") for n in range(9))
+    links = [Link(f"h{n}", "own" if n < 8 else "far", 100 if n < 8 else 1) for n in range(9)]
+    topology = Topology(hosts, (*links, Link("own", "far", 400)), (Switch("own"), Switch("far")))
+    calls = [call(topology, it, range(8)) for it in COLLECTIVES[1:]]
+    proof = Proof(calls, Options())
+    cut_s = proof.bound_s
+    proof.try_prices(1.0 * (np.arange(len(topology.rate)) < 16), np.inf)
+    assert proof.bound_s > 0.99 * 14 * (8 << 20) / topology.rate[0] > 1.5 * cut_s

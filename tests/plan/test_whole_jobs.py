@@ -55,7 +55,7 @@ def test_groups_whose_pairs_number_over_a_million_get_the_search_too(tmp_path):
 
 
 def test_lanes_give_the_same_plan_on_any_number_of_cores(tmp_path, monkeypatch):
-    monkeypatch.setattr(tuning, "LANES_FROM_NODES", 0)
+    monkeypatch.setattr(tuning, "LANES_FROM_NODES", (0, 0))
     mix, files = messy(tmp_path, "dragonfly-128-1-new"), set()
     for count in 1, 3, 8:
         monkeypatch.setattr(planner, "cores", lambda count=count: count)
@@ -92,7 +92,7 @@ def test_a_search_leaves_the_time_that_its_rehearsal_took(tmp_path, monkeypatch)
 
 def test_every_kind_of_move_keeps_a_plan_valid(monkeypatch):
     """With cables, switches and guests, and in lanes. It also runs under the sanitizers."""
-    monkeypatch.setattr(tuning, "LANES_FROM_NODES", 0)
+    monkeypatch.setattr(tuning, "LANES_FROM_NODES", (0, 0))
     monkeypatch.setattr(tuning, "MOST_WORK", (0, 2_000_000))
     for topology in ring(8), fabrics.dragonfly(2, 4, 2):
         calls = [call(topology, it, range(0, 8, 2)) for it in COLLECTIVES]

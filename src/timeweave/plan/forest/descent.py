@@ -127,8 +127,6 @@ class Descent:
         if soft_price.any():
             self._proof.try_prices(soft_price, enough_s, steps)
             self._proof.try_prices(search.mean_price, enough_s)
-            if search.shape.is_free and self._proof.bound_s < enough_s:
-                self._proof.try_classes(soft_price, enough_s)
 
     def _step(self, sharpness: float) -> None:
         search = self._search

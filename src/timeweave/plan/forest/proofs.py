@@ -8,6 +8,8 @@ from concurrent.futures import Executor
 from itertools import chain, takewhile
 
 import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import breadth_first_order, maximum_flow
 from xxhash import xxh3_128_digest
 
 from timeweave.model.workload import Workload
@@ -40,7 +42,7 @@ class Proof:
         self.parts = divisions(self._shared)
         cut = tightest_cut(workloads, self.parts, copies, load)
         self.price, self.bound_s = cut.price(self._shared), cut.time_s
-        self._tried = {xxh3_128_digest(self.price.tobytes()): self.bound_s}
+        self._tried = {xxh3_128_digest(self.price.tobytes())}
         self.aim_s = self.bound_s  # no schedule for these very bytes can beat it
         if any(each.experts for each in workloads):  # other rules could send fewer bytes across
             both = (it.price(self._shared) for it in (cut, cut._replace(side=~cut.side)))
@@ -74,43 +76,24 @@ class Proof:
         """A flow's own prices, rounded to 0 or 1 and then to these steps, to remove their noise."""
         price = price / _usual(price, self._shared.rate)
         pooled = self._pooled(price)
-        self.try_each(
-            ((it > part) * 1.0 for part in tuning.PRICED_FROM for it in (pooled, price)), enough_s
-        )
+        for part in tuning.PRICED_FROM:
+            if self.bound_s < enough_s and not self._options.leaving(self.reserve_s).expired():
+                sealed = _sealed(self._shared, pooled > part)
+                self.try_each((sealed * 1.0, (price > part) * 1.0), enough_s)
         self.try_each((np.rint(pooled * count) for count in steps), enough_s)
-
-    def try_classes(self, price: np.ndarray, enough_s: float) -> None:
-        """Round a flow's prices to 0 or 1, and then change them a class of links at a time.
-
-        Noise at the threshold leaves one link of a cut free, which spoils the whole certificate.
-        """
-        topology, rate = self._shared.topology, self._shared.rate
-        hosts = len(topology.hosts)
-        height = sum(~np.isin(part, part[:hosts]) for part in self.parts) + np.zeros_like(
-            self.parts[0]
-        )
-        pod = next(it for it in self.parts[::-1] if it is self.parts[0] or np.ptp(it[:hosts]))
-        ends = [it[end] for it in (pod, height) for end in (topology.tail, topology.head)]
-        number = np.unique(ends, axis=1, return_inverse=True)[1].ravel()
-        usual = _usual(price, rate)
-        chosen, is_priced = (
-            price > part * usual for part in (tuning.PRICED_FROM[0], tuning.PRICED_FROM[-1])
-        )
-        worth, best_s = np.bincount(number, chosen * rate), self._tried_s(chosen * 1.0)
-        for it in np.argsort(-worth, kind="stable")[
-            : min(tuning.MOST_CLASSES, np.count_nonzero(worth))
-        ]:
-            own = (number == it) & (rate > 0)
-            for trial in chosen & ~own, chosen | (own & is_priced), chosen | own:
-                if self.bound_s < enough_s and (time_s := self._tried_s(trial * 1.0)) > best_s:
-                    chosen, best_s = trial, time_s
 
     def try_each(self, prices: Iterable[np.ndarray], enough_s: float) -> None:
         """Keep the best of these certificates. It stops once the bound is `enough_s`."""
+        options = self._options.leaving(self.reserve_s)
         for price in prices:
-            if self.bound_s >= enough_s or self._options.leaving(self.reserve_s).expired():
+            if self.bound_s >= enough_s or options.expired():
                 return
-            self._tried_s(price)
+            if (key := xxh3_128_digest(price.tobytes())) not in self._tried and price.any():
+                self._tried.add(key)
+                time_s, checking_s = self._proved_s(price, options)
+                if time_s > self.bound_s and not options.leaving(checking_s).expired():
+                    self.checking_s = checking_s
+                    self.price, self.bound_s, self.aim_s = price, time_s, max(self.aim_s, time_s)
 
     def _pooled(self, price: np.ndarray) -> np.ndarray:
         """All ports of a leaf get their mean price, each way. Any tree would take the cheapest."""
@@ -123,17 +106,6 @@ class Proof:
         )
         own = np.unique(key, return_inverse=True)[1]
         return (np.bincount(own, price * rate) / np.bincount(own, rate).clip(1e-9))[own]
-
-    def _tried_s(self, price: np.ndarray) -> float:
-        """What it proves, or zero if the time is up. It is kept if it is the best."""
-        options, key = self._options.leaving(self.reserve_s), xxh3_128_digest(price.tobytes())
-        if key not in self._tried and price.any() and not options.expired():
-            time_s, checking_s = self._proved_s(price, options)
-            self._tried[key] = time_s
-            if time_s > self.bound_s and not options.leaving(checking_s).expired():
-                self.checking_s = checking_s
-                self.price, self.bound_s, self.aim_s = price, time_s, max(self.aim_s, time_s)
-        return self._tried.get(key, 0.0)
 
     def _proved_s(self, price: np.ndarray, options: Options) -> tuple[float, float]:
         """The bound, or zero if the time is up first; and how long one thread takes to find it."""
@@ -153,6 +125,25 @@ class Proof:
         copies = np.concatenate([self._copies[first::batches] for first in range(batches)])
         loaded_s = (price * self.load).sum() / (price * self._shared.rate).sum()
         return float((np.array(found) * copies).sum() + loaded_s), sum(taken_s)
+
+
+def _sealed(shared: Workload, is_priced: np.ndarray) -> np.ndarray:
+    """Also price the thinnest cut between the leaves whose ports are priced and all free ports.
+
+    A single host with free ports could otherwise copy, or sum, for all of those leaves for nothing.
+    """
+    topology, sealed = shared.topology, is_priced.copy()
+    hosts, nodes = len(topology.hosts), len(topology.names)
+    rate = np.ceil(shared.rate * (2**30 / shared.rate.sum())).astype(np.int32) * ~is_priced
+    for tail, head in (topology.tail, topology.head), (topology.head, topology.tail):
+        node = np.arange(nodes + 1)  # all hosts become the first, and those leaves the last
+        node[:hosts], node[head[is_priced & (tail < hosts) & (head >= hosts)]] = 0, nodes
+        near, far = node[tail], node[head]
+        room = csr_array((rate * (near != far), (near, far)), (nodes + 1,) * 2)
+        left = (room - maximum_flow(room, 0, nodes).flow) > 0
+        side = np.isin(np.arange(nodes + 1), breadth_first_order(left, 0)[0])
+        sealed |= side[near] & ~side[far]
+    return sealed & (shared.rate > 0)
 
 
 def _usual(price: np.ndarray, rate: np.ndarray) -> float:

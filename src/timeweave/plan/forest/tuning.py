@@ -29,7 +29,7 @@ PLANTING_OFFERS = 2, 12  # of a few routes each; the second is for a small job
 DETOUR_CHANCE, SMALL_DETOUR_CHANCE = 0.25, 0.02
 
 # Lanes. Each round of a pass is some milliseconds of work, and a small part of any link's strands.
-LANES, LANES_FROM_NODES = 8, 80_000
+LANES, LANES_FROM_NODES = 8, (80_000, 8_000)  # the second is for deep trees, which grow far more
 ROUND_WORK, PASS_ROUNDS = 100_000, (12, 200)
 
 # Strands.
@@ -80,8 +80,7 @@ ROOM_SLOWING = 1.2  # of a call whose sums overfill a relay, at each try
 
 # Certificates. One is tried with a price of 1 on the links that cost over these parts of the usual
 # price, and then with so many steps up to that price.
-PRICED_FROM, PRICE_STEPS = (0.5, 0.3, 0.65, 0.15, 0.03), (2, 4, 16)
-MOST_CLASSES = 12  # of links, whose rounded prices are changed together; each costs three tries
+PRICED_FROM, PRICE_STEPS = (0.65, 0.3, 0.5, 0.15, 0.03), (2, 4, 16)
 PRICE_MEMORY = 0.15  # the latest pass's part in the mean of the prices
 FULL, NEARLY_FULL = 0.99, 0.9  # of the fullest link's time: for one link, and a tier's mean
 DOUBTED = 1.015  # if soft prices settle this far above the bound, the bound may be at fault

@@ -19,7 +19,6 @@ from timeweave.plan.forest.cuts import divisions, tightest_cut
 from timeweave.plan.forest.planner import Flow, free_flow, shallow_flow, thread_pool
 from timeweave.plan.forest.proofs import Proof
 from timeweave.plan.forest.rules import with_rules
-from timeweave.plan.forest.sends import Sends
 from timeweave.plan.forest.strands import Call
 from timeweave.plan.options import Options
 from timeweave.plan.periodic import may_repeat
