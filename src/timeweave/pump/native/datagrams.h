@@ -47,8 +47,11 @@ typedef struct {
     double arrived_s;
     float held_s; /* from then until this left */
     uint16_t first, verdict;
+    uint16_t pace;
+    uint16_t flow; /* as its head had it, or 0 if its receiver is not in that step */
+    float reached; /* the usual progress in the heads that were then coming to its receiver */
 } Receipt;
-static_assert(sizeof(Receipt) == 56, "likewise");
+static_assert(sizeof(Receipt) == 64, "likewise");
 
 /* Datagrams that one system call can send. All but the last have `datagram_bytes`. */
 typedef struct {

@@ -70,6 +70,7 @@ void delay_learn(Spray *spray, Channel *channel, const Flow *flow, Delay delay) 
     double target_s = delay_target_s(spray, channel, flow), beyond_s = delay.trip_s - 2 * channel->latency_s - delay.own_s;
     if (!region->spread_s) region->trip_s = beyond_s, region->spread_s = fmax(target_s, beyond_s) / 2;
     beyond_s = fmin(beyond_s, 2 * fmax(region->trip_s, 0) + PATIENCE * region->spread_s + 2 * target_s);
+    if (PAT_CLIP && queues_show(spray, flow)) beyond_s = fmin(beyond_s, region->trip_s + PAT_CLIP * (fmax(region->trip_s, 0) + 2 * target_s));
     region->spread_s += (fabs(beyond_s - region->trip_s) - region->spread_s) / MEAN_OF;
     region->trip_s += (beyond_s - region->trip_s) / MEAN_OF;
     region->queue_s += (delay.queue_s - region->queue_s) / MEAN_OF;

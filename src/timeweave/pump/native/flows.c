@@ -39,20 +39,28 @@ void flow_stir(Spray *spray, Flow *flow) {
 static void begin(Pump *pump, Run *run) {
     Spray *spray = pump->spray;
     Flow *flow = run->flow = flow_of(pump, run->start.group);
-    double bytes = 1, latencies = 0, busy_s = 0;
+    double bytes = 1, latencies = 0, busy_s = 0, slowest = INFINITY;
     for (const Task *task = run->tasks; task < run->tasks + run->program->send_count; task++) {
         const Path *path = run->net->paths[task->own];
         double length = row_of(task)->length + (double)sizeof(Header);
         bytes += length, latencies += length * path->latency_s / path->lane_count;
+        slowest = fmin(slowest, path->bytes_per_s * path->lane_count);
         busy_s += length / (path->bytes_per_s * path->lane_count);
     }
     bool is_new = !flow->span_s;
     flow->users++, flow->run = run;
     flow->step = (uint16_t)((run->start.group + run->start.step * 0x9E3779B9u + run->start.tag) % UINT16_MAX + 1);
-    flow->span_s = 1 / run->start.speed, flow->progress = flow->lag = flow->lag_s = 0;
+    flow->span_s = 1 / run->start.speed, flow->progress = flow->lag = flow->lag_s = 0, flow->pace = 1;
     flow->queue_s = fmin(fmin(QUEUE_SHARE * FULL_QUEUE_BYTES * busy_s / bytes, STEP_SHARE * flow->span_s), MOST_QUEUE_S);
     flow->trip_s = 2 * latencies / bytes + 3 * spray->noise_s + flow->queue_s + 4 * spray->given.datagram_bytes * busy_s / bytes;
     flow->usual_trip_s = flow->trip_s;
+    flow->deepest_s = fmin(fmin(QUEUE_SHARE * FULL_QUEUE_BYTES / slowest, STEP_SHARE * flow->span_s), MOST_QUEUE_S);
+    flow->sparse_frames = fmax(flow->span_s * slowest / (SPARSE_QUEUES * FULL_QUEUE_BYTES), 1 / SPARSE_SHARE);
+    for (const Task *task = run->tasks; queues_show(spray, flow) && task < run->tasks + run->program->send_count; task++) {
+        Channel *channel = channel_for(pump, run->net, run->net->paths[task->own], false)->channel;
+        if (channel->counted != flow->step) channel->counted = flow->step, channel->frames = 0;
+        channel->frames++;
+    }
     flow->slack = within(SLACK_TARGETS * (flow->queue_s + spray->noise_s) / flow->trip_s, LEAST_SLACK, 1);
     bytes = bytes * run->coding.ratio + fmin(flow->passed_bytes, MOST_PASSED * bytes); /* it is likely to relay as much again */
     flow->passed_bytes = 0, flow->is_opening = false;
@@ -71,6 +79,26 @@ void flow_leave(Pump *pump, Run *run) {
 
 bool flow_expects_more(const Flow *flow) { return flow->run && flow->run->progress.unsent; }
 
+bool queues_show(const Spray *spray, const Flow *flow) { return flow->queue_s > SEEN_NOISES * spray->noise_s; }
+
+static bool waits_its_turn(Pump *pump, Flow *flow, const Task *task) {
+    Spray *spray = pump->spray;
+    const Run *run = task->run;
+    if (!queues_show(spray, flow) || run != flow->run) return false;
+    Channel *channel = channel_for(pump, run->net, run->net->paths[task->own], false)->channel;
+    double target_s = fmin(QUEUE_SHARE * FULL_QUEUE_BYTES / channel->bytes_per_s, flow->deepest_s) + spray->noise_s, turn_s = 0;
+    const Tide *tides[] = {&channel->tide, &region_of(spray, channel)->tide};
+    for (int i = 0; i <= BY_RACK; i++) {
+        const Tide *tide = tides[i];
+        double ahead_s = (row_of(task)->due_s - tide->reached) / run->start.speed;
+        if (tide->step == flow->step) turn_s = fmax(turn_s, tide->at_s + fmin(ahead_s / tide->pace, ahead_s + MOST_SLIP * target_s) - TURN * target_s);
+    }
+    turn_s = fmax(turn_s, ways_ready_s(pump, channel, flow));
+    if (turn_s <= clock_s(pump)) return false;
+    spray->wake_s = fmin(spray->wake_s, flow->wake_s = fmin(flow->wake_s, turn_s));
+    return true;
+}
+
 static bool has_room(const Flow *flow) { return flow->queued_bytes + flow->flying_bytes < AHEAD * flow->window_bytes; }
 
 /* For a send that is offered: whether it now waits. A resend does not, nor one that has waited for a relay. */
@@ -80,7 +108,7 @@ bool flow_holds(Pump *pump, Task *task) {
     task->in_line = false;
     if (!run->net->sprays || run->start.flags & (TINY | URGENT)) return false;
     if (!run->flow) begin(pump, run);
-    if (task->stage != WAITING || (list_empty(&run->flow->line) && has_room(run->flow))) return false;
+    if (task->stage != WAITING || (list_empty(&run->flow->line) && has_room(run->flow) && !waits_its_turn(pump, run->flow, task))) return false;
     task->stage = BLOCKED, task->in_line = true, task->first_s = clock_s(pump);
     list_put(&run->flow->line, &task->line);
     return true;
@@ -89,6 +117,7 @@ bool flow_holds(Pump *pump, Task *task) {
 void flow_admit(Pump *pump, Flow *flow) {
     while (!list_empty(&flow->line) && has_room(flow)) {
         Task *task = OWNER(flow->line.next, Task, line);
+        if (waits_its_turn(pump, flow, task)) return;
         task->in_line = false;
         send_offer(pump, task);
     }
@@ -96,7 +125,10 @@ void flow_admit(Pump *pump, Flow *flow) {
 
 static void look_ahead(Pump *pump, Run *run) {
     const Flow *flow = run->flow;
-    double reached = flow->progress + LOOK_AHEAD * flow->trip_s / flow->span_s;
+    double ahead_s = LOOK_AHEAD * flow->trip_s;
+    if (queues_show(pump->spray, flow) && AHEAD_TARGETS) ahead_s = flow->usual_trip_s + AHEAD_TARGETS * flow->deepest_s - flow->queue_s;
+    double reached = flow->progress + ahead_s / flow->span_s;
+    if (queues_show(pump->spray, flow)) reached = fmin(reached, flow->progress * (1 + AHEAD_RAMP) + LOOK_AHEAD * flow->usual_trip_s / flow->span_s);
     for (; run->scouted_count < run->program->send_count; run->scouted_count++) {
         const Task *task = &run->tasks[run->scouted_count];
         if (row_of(task)->due_s > reached) return;
@@ -120,16 +152,39 @@ void flow_release(Pump *pump, Task *task) {
     flow_stir(pump->spray, task->run->flow);
 }
 
-void flows_hear(Spray *spray, const Head *head, double now_s) {
+Flow *flow_named(Spray *spray, uint32_t step) {
     int searched = 0;
-    spray->bytes_per_s = rate_of(head->speed);
     EACH(node, &spray->flows) {
-        Flow *flow = OWNER(node, Flow, node);
-        if (!head->flow || searched++ == MOST_SEARCHED) return;
-        if (flow->step != head->flow) continue;
-        flow->lag += ((double)head->progress / UINT16_MAX - fmin(flow->progress, 1) - flow->lag) / OTHERS, flow->lag_s = now_s;
-        return;
+        if (!step || searched++ == MOST_SEARCHED) break;
+        if (OWNER(node, Flow, node)->step == step) return OWNER(node, Flow, node);
     }
+    return NULL;
+}
+
+static double reached_by(const Flow *flow, double at_s) { return flow->reached + (at_s - flow->lag_s) * flow->pace * flow->run->start.speed; }
+
+void flows_hear(Spray *spray, const Head *head, double now_s) {
+    Flow *flow = flow_named(spray, head->flow);
+    spray->bytes_per_s = rate_of(head->speed);
+    if (!flow) return;
+    double progress = (double)head->progress / UINT16_MAX, most = TURN_CLIP * flow->queue_s / flow->span_s;
+    double reached = flow->lag_s ? reached_by(flow, now_s) : progress;
+    double change = within(progress - reached, -most, most) / TURN_MEAN;
+    flow->reached = reached + change;
+    flow->pace = within(flow->pace + change * flow->span_s / (PACE_TRIPS * flow->usual_trip_s), LEAST_PACE, 1);
+    flow->lag += (progress - fmin(flow->progress, 1) - flow->lag) / OTHERS, flow->lag_s = now_s;
+}
+
+void flows_tell(Spray *spray, Receipt *receipt, uint16_t step) {
+    const Flow *flow = flow_named(spray, step);
+    if (flow && flow->lag_s) receipt->flow = step, receipt->pace = (uint16_t)(flow->pace * UINT16_MAX), receipt->reached = (float)reached_by(flow, receipt->arrived_s);
+}
+
+void flow_take_turn(Spray *spray, Channel *channel, const Receipt *receipt, Delay delay) {
+    Flow *flow = flow_named(spray, receipt->flow);
+    if (!flow) return;
+    channel->tide = region_of(spray, channel)->tide = (Tide){flow->step, receipt->reached, delay.sent_s + delay.queue_s, fmax((double)receipt->pace / UINT16_MAX, LEAST_PACE)};
+    if (!list_empty(&flow->line)) flow_stir(spray, flow);
 }
 
 /* Without this, nothing would keep one of a link's flows from losing all of its window to others, or to TCP. */
@@ -166,11 +221,10 @@ void flow_answered(Spray *spray, Flow *flow, Channel *channel, int bytes, Delay 
     if (!flow->trip_s) flow->trip_s = delay.trip_s + spray->noise_s;
     double usual_s = delay_target_s(spray, channel, flow);
     double lag = flow->lag_s ? flow->lag * flow->span_s / flow->trip_s + LAG_BIAS : 0;
-    bool queues_show = flow->queue_s > SEEN_NOISES * spray->noise_s;
-    double target_s = usual_s * boldness(flow) * within(1 + LAG_GAIN * lag, LEAST_TARGET, queues_show ? MOST_HURRY : MOST_TARGET);
+    double target_s = usual_s * boldness(flow) * within(1 + LAG_GAIN * lag, LEAST_TARGET, queues_show(spray, flow) ? MOST_HURRY : MOST_TARGET);
     double change = GROWTH * within((target_s - fmax(delay.queue_s, 0)) / fmin(flow->trip_s, DELAY_TARGETS * usual_s), -LEAST_CHANGE, 1);
     if (flow->is_opening && region_of(spray, channel)->queue_s > usual_s) flow->is_opening = false;
-    if (change > 0 && queues_show) change *= within(1 + HURRY * lag, 1, MOST_HURRY);
+    if (change > 0 && queues_show(spray, flow)) change *= within(1 + HURRY * lag, 1, MOST_HURRY);
     if (flow->is_opening) change = 1;
     if (change < 0 || flow->flying_bytes > slackened(flow, FILLED) * flow->window_bytes)
         flow->window_bytes = fmax(flow->window_bytes + change * bytes, flow->least_bytes);

@@ -54,6 +54,29 @@
 #define LEAST_TARGET 0.15 /* of the usual one, for a host that leads */
 #define MOST_TARGET 3.0   /* and for one that lags */
 
+#define TURN 1.1
+#define TURN_SEEN 0.0
+#define TURN_CLIP 2.0
+#define TURN_MEAN 16.0
+#define AHEAD_TARGETS 3.5
+#define AHEAD_COUNT 1.0
+#define AHEAD_WAIT 1.5
+#define AHEAD_LEAST 1.0
+#define AHEAD_WHOLE 1.0
+#define AHEAD_TAU 3.5
+#define PACE_TRIPS 4.0
+#define LEAST_PACE 0.2
+#define SPARSE_QUEUES 1.5
+#define SPARSE_SHARE 0.4
+#define MOST_SLIP 2.0
+#define BY_RACK 1.0
+#define PAT_CLIP 0.5
+#define RESTED 1.0
+#define AHEAD_KEEP 0.3
+#define AHEAD_RAMP 1.0
+#define AHEAD_VOLLEYS 2.0
+#define AHEAD_STAY 1.0
+
 /* Units. */
 #define UNIT_S 300e-6      /* on its links. Longer units cost less processor, and balance links worse */
 #define WINDOW_UNITS 4.0   /* in a window at the least, or it would be all or nothing */
@@ -66,8 +89,8 @@
 #define STALE_TRIPS 2.0    /* with no receipt from a rack, after which scouts' round trips count */
 
 /* Ways, and the scouts that go beside units. */
-#define SCOUTING 0.25   /* scouts for each unit that meets its target, and a tenth of that with no queue */
-#define BUSY_TRIPS 4.0  /* a way that rests for longer gets none */
+#define SCOUTING 0.4   /* scouts for each unit that meets its target, and a tenth of that with no queue */
+#define BUSY_TRIPS 100.0  /* a way that rests for longer gets none */
 #define LOSS_SCOUTS 2.0 /* after a loss */
 #define LOSS_QUEUES 3.0 /* targets of queue, for which a loss counts in its rack's mean */
 #define MOVING 3.0      /* how readily a way gives place to a quicker one */
@@ -117,11 +140,17 @@ struct Ends {
     End ends[];
 };
 
+typedef struct {
+    uint16_t step;
+    double reached, at_s, pace;
+} Tide;
+
 /* What the round trips to one rack have been beyond their paths' own. One pair has too few. */
 typedef struct {
     double queue_s, seen_s; /* the first counts losses too */
     double trip_s, spread_s;
     double least_s, heard_s, learned_s;
+    Tide tide;
 } Region;
 
 /* A way as its channel knows it: the place of its end, and its source port. */
@@ -179,8 +208,10 @@ struct Channel {
         Draw usual, best;
         double sent_s, usual_s, best_s; /* and the queues that they met; infinite until they are back */
         double bytes;                   /* that are still to take the new way */
+        int volleys;
         bool is_open;                   /* the frame has yet to choose */
     } ahead;
+    Tide tide; uint16_t counted; int frames;
     double used_s;
     double free_s; /* until when it takes any source port, since those allowed went unanswered */
     double rival_queue_s, rival_s;
@@ -212,6 +243,7 @@ struct Flow {
     double queue_s;      /* its target, less the noise; 0 if each channel has its own */
     double trip_s, usual_trip_s, span_s;
     double progress;     /* of its latest frame, on the timetable */
+    double reached, pace, deepest_s, sparse_frames;
     double lag, lag_s;   /* behind the heads that come; and when the latest did */
     double free_s, wake_s, used_s;
 };
@@ -327,6 +359,7 @@ void way_answered(Pump *pump, const Unit *unit, double queue_s, double trip_s);
 void way_lost(Pump *pump, const Unit *unit, double now_s);
 void way_arrived(Channel *channel, const uint8_t *back, const Label *label);
 void ways_look_ahead(Pump *pump, Channel *channel, const Flow *flow, double now_s);
+double ways_ready_s(Pump *pump, Channel *channel, const Flow *flow);
 bool ways_are_in_doubt(const Spray *spray, Channel *channel);
 void ways_scout(Pump *pump, Channel *channel, int count);
 void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arrived_s);
@@ -363,6 +396,10 @@ void flow_answered(Spray *spray, Flow *flow, Channel *channel, int bytes, Delay 
 void flows_reopen(Spray *spray);
 void flow_lost(Spray *spray, const Message *message, int bytes); /* or negative, for bytes that were only late */
 void flows_hear(Spray *spray, const Head *head, double now_s);
+void flows_tell(Spray *spray, Receipt *receipt, uint16_t step);
+void flow_take_turn(Spray *spray, Channel *channel, const Receipt *receipt, Delay delay);
+Flow *flow_named(Spray *spray, uint32_t step);
+bool queues_show(const Spray *spray, const Flow *flow);
 
 /* arrivals.c */
 /* So many pieces of one unit, each `stride` after the last. `head` is the first's, with the last's count. */

@@ -73,6 +73,7 @@ void unit_end(Pump *pump, Unit *unit) {
 
 static int most_pieces(const Spray *spray, const Message *message) {
     double bytes = fmin(UNIT_S * message->channel->bytes_per_s, message->flow->window_bytes / WINDOW_UNITS);
+    if (AHEAD_WHOLE && message->channel->ahead.is_open && queues_show(spray, message->flow)) bytes = fmax(bytes, AHEAD_WHOLE * message->channel->bytes_per_s * message->flow->queue_s);
     bytes = fmin(bytes, spray->given.burst_bytes);
     return (int)within(bytes / (message->piece_bytes + (int)sizeof(Head)), 1, MOST_BURST);
 }
@@ -119,7 +120,7 @@ static Unit *next_unit(Pump *pump, Flow *flow, double now_s) {
         double late_s = !late ? INFINITY : is_ending ? now_s : late->due_s;
         double at_s = fmax(has_fresh ? now_s : late_s, flow->free_s);
         if (at_s > now_s) {
-            pump->spray->wake_s = fmin(pump->spray->wake_s, flow->wake_s = at_s);
+            pump->spray->wake_s = fmin(pump->spray->wake_s, flow->wake_s = fmin(flow->wake_s, at_s));
             break;
         }
         if ((unit = late_s <= now_s ? cut_late(pump, late) : cut_fresh(pump, OWNER(flow->fresh.next, Message, line)))) return unit;
@@ -290,6 +291,7 @@ void unit_hear(Pump *pump, const Receipt *receipt, double arrived_s) {
     int bytes = is_known ? pieces_bytes(message->length, message->piece_bytes, receipt->first, receipt->label.count) : 0;
     Delay delay = delay_measure(spray, channel, receipt, bytes, arrived_s);
     delay.trip_s = now_s - delay.sent_s;
+    flow_take_turn(spray, channel, receipt, delay);
     tally_lost(pump, channel, receipt->label.end,
                receipt->verdict >= WHOLE_MESSAGE ? -receipt->label.count : -__builtin_popcountll(receipt->got));
     delay_learn(spray, channel, is_known ? message->flow : &spray->prompt, delay);

@@ -52,18 +52,19 @@ static void count_echo(Spray *spray, double sent_s, double now_s) {
     spray->scouts = spray->echoes = 0, spray->counted_s = now_s;
 }
 
-static void scout(Pump *pump, const Channel *channel, Draw draw, bool is_ahead) {
+static void scout(Pump *pump, const Channel *channel, Draw draw, const Flow *flow) {
+    bool is_ahead = flow;
     double now_s = clock_s(pump);
     draw = allowed(pump->spray, channel, draw, now_s);
     pump->spray->scouts += pump->spray->wary_s && !(is_ahead && is_same(draw, channel->ahead.usual));
     Burst *burst = spray_reply(pump->spray);
     Label label = {.channel = channel->id, .message = is_ahead, .kind = SCOUT, .port = draw.port, .end = draw.end};
     if (burst) *burst = (Burst){.way = way_of(channel, draw), .count = 1, .datagram_bytes = sizeof(Head), .bytes = sizeof(Head),
-                                .head = {.label = label, .is_free = now_s < channel->free_s, .home = (uint16_t)pump->spray->given.home}};
+                                .head = {.label = label, .flow = flow ? flow->step : 0, .is_free = now_s < channel->free_s, .home = (uint16_t)pump->spray->given.home}};
 }
 
 void ways_scout(Pump *pump, Channel *channel, int count) {
-    while (count--) scout(pump, channel, draw_new(pump->spray, channel), false);
+    while (count--) scout(pump, channel, draw_new(pump->spray, channel), NULL);
 }
 
 static double fullness(Spray *spray, Channel *channel, const Flow *flow) {
@@ -76,11 +77,24 @@ static double fullness(Spray *spray, Channel *channel, const Flow *flow) {
 void ways_look_ahead(Pump *pump, Channel *channel, const Flow *flow, double now_s) {
     Spray *spray = pump->spray;
     if (channel->silent_s || now_s < fmax(channel->used_s, channel->ahead.sent_s) + FRESH_TRIPS * flow->trip_s) return;
-    if (channel->has_good && spray_chance(spray) > AHEAD_SCOUTING * fmax(fullness(spray, channel, flow), 0.01)) return;
+    if (queues_show(spray, flow) && channel->frames > flow->sparse_frames) return;
+    if (channel->ahead.is_open && now_s < channel->ahead.sent_s + 8 * flow->trip_s && queues_show(spray, flow)) return;
+    if (channel->has_good && spray_chance(spray) > AHEAD_SCOUTING * fmax(fullness(spray, channel, flow), AHEAD_LEAST)) return;
     channel->ahead.usual = channel->idle_count ? idle_at(channel, 0)->draw : channel->has_good ? channel->good : draw_new(spray, channel);
+    if (queues_show(spray, flow) && spray_chance(spray) > AHEAD_KEEP) channel->ahead.usual = draw_new(spray, channel);
     channel->ahead.sent_s = now_s, channel->ahead.usual_s = channel->ahead.best_s = INFINITY, channel->ahead.is_open = true;
-    scout(pump, channel, channel->ahead.usual, true);
-    scout(pump, channel, draw_new(spray, channel), true);
+    channel->ahead.volleys = 1;
+    scout(pump, channel, channel->ahead.usual, flow);
+    for (int i = 0; i < (queues_show(spray, flow) ? AHEAD_COUNT : 1); i++) scout(pump, channel, draw_new(spray, channel), flow);
+}
+
+double ways_ready_s(Pump *pump, Channel *channel, const Flow *flow) {
+    if (!channel->ahead.is_open || channel->silent_s || fmin(channel->ahead.usual_s, channel->ahead.best_s) < INFINITY) return 0;
+    double due_s = channel->ahead.sent_s + channel->ahead.volleys * (flow->usual_trip_s + AHEAD_WAIT * flow->deepest_s);
+    if (clock_s(pump) < due_s || channel->ahead.volleys >= AHEAD_VOLLEYS) return due_s;
+    for (int i = 0; i < SILENT_SCOUTS; i++) scout(pump, channel, draw_new(pump->spray, channel), flow);
+    channel->ahead.volleys++;
+    return ways_ready_s(pump, channel, flow);
 }
 
 void way_keep(Channel *channel, Draw draw, double used_s, double queue_s) {
@@ -113,7 +127,13 @@ void way_choose(Pump *pump, Unit *unit, double now_s) {
     const Flow *flow = unit->message->flow;
     /* The ways that it has kept all avoid what has healed. */
     if (channel->used_s < spray->healed_s && !is_accepted(channel)) channel->idle_count = channel->has_good = false;
-    if (!unit->tries && channel->ahead.is_open) {
+    if (!unit->tries && channel->ahead.is_open && queues_show(spray, flow)) {
+        double gain_s = channel->ahead.usual_s - channel->ahead.best_s;
+        bool moves = channel->ahead.best_s < INFINITY && spray_chance(spray) * (1 + AHEAD_STAY * exp(-gain_s / (AHEAD_TAU * flow->deepest_s))) < 1;
+        if (!moves) channel->ahead.best = channel->ahead.usual;
+        channel->ahead.is_open = false, channel->ahead.bytes = SCOUTED_BYTES;
+        channel->idle_count = 0;
+    } else if (!unit->tries && channel->ahead.is_open) {
         double usual_s = fmin(channel->ahead.usual_s, now_s - channel->ahead.sent_s); /* if its scout is not back */
         double gain_s = fmax(usual_s - fmax(channel->ahead.best_s, 0) - SURE_NOISES * spray->noise_s, 0);
         double share = gain_s / (fmax(usual_s, 0) + delay_target_s(spray, channel, flow));
@@ -155,7 +175,7 @@ void way_answered(Pump *pump, const Unit *unit, double queue_s, double trip_s) {
     }
     double gain_s = channel->rival_s >= unit->sent_s - 2 * STAMP_S ? fmax(queue_s - channel->rival_queue_s - SURE_NOISES * spray->noise_s, 0) : 0;
     double share = gain_s / (fmax(queue_s, 0) + target_s);
-    double chance = MOVING * gain_s / (unit->rested_s + trip_s) + JUMPING * share * share * share * share;
+    double chance = MOVING * gain_s / (RESTED * unit->rested_s + trip_s) + JUMPING * share * share * share * share;
     bool moves = gain_s && spray_chance(spray) < chance;
     trust(channel, moves ? channel->rival : unit->draw, unit->sent_s, moves ? NAN : queue_s);
     if (!isnan(unit->last_queue_s) && unit->rested_s < 2 * unit->message->flow->trip_s) delay_note_noise(spray, queue_s - unit->last_queue_s);
@@ -186,6 +206,7 @@ void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arriv
     Draw draw = {echo->label.end, echo->label.port};
     if (draw.end >= channel->end_count) return;
     Delay delay = delay_measure(spray, channel, echo, 0, arrived_s);
+    flow_take_turn(spray, channel, echo, delay);
     if (!echo->label.message || !is_same(draw, channel->ahead.usual)) gauge_arrived(pump, channel, &spray->prompt, draw, 0, delay);
     if (!echo->label.message || !is_same(draw, channel->ahead.usual)) count_echo(spray, delay.sent_s, arrived_s);
     if (echo->label.message && delay.sent_s > channel->ahead.sent_s - 2 * STAMP_S) {
