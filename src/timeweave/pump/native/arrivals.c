@@ -69,7 +69,7 @@ static void reply(Pump *pump, const uint8_t *back, const Head *head, Receipt rec
     Burst *burst = spray_reply(pump->spray);
     if (!burst) return;
     receipt.label = label;
-    flows_tell(pump->spray, &receipt, head->flow);
+    front_tell(pump->spray, head->flow, &receipt);
     receipt.label.channel ^= 1, receipt.label.kind = label.kind == SCOUT ? ECHO : RECEIPT;
     *burst = (Burst){.way.port = (uint8_t)(label.port % pump->spray->given.ports), .count = 1,
                      .datagram_bytes = sizeof receipt, .bytes = sizeof receipt, .receipt = receipt};
@@ -192,5 +192,5 @@ void bare_arrive(Pump *pump, const uint8_t *back, const void *datagram, double a
     memcpy(&head, datagram, sizeof head);
     if (head.label.kind != SCOUT) memcpy(&receipt, datagram, sizeof receipt);
     if (pump->spray && head.label.kind == SCOUT) reply(pump, back, &head, (Receipt){.arrived_s = arrived_s});
-    else if (pump->spray && isfinite(receipt.arrived_s + receipt.held_s + receipt.reached)) unit_hear(pump, &receipt, arrived_s);
+    else if (pump->spray && isfinite(receipt.arrived_s + receipt.held_s + receipt.progress)) unit_hear(pump, &receipt, arrived_s);
 }

@@ -47,9 +47,8 @@ typedef struct {
     double arrived_s;
     float held_s; /* from then until this left */
     uint16_t first, verdict;
-    uint16_t pace;
-    uint16_t flow; /* as its head had it, or 0 if its receiver is not in that step */
-    float reached; /* the usual progress in the heads that were then coming to its receiver */
+    uint16_t flow, pace; /* with `progress`, the `Front` at its receiver; 0 if there is none for its head's step */
+    float progress;
 } Receipt;
 static_assert(sizeof(Receipt) == 64, "likewise");
 

@@ -49,6 +49,7 @@ Delay delay_measure(Spray *spray, Channel *channel, const Receipt *receipt, int 
     double trip_s = fmax((int32_t)(ticks(arrived_s) - receipt->label.stamp) * STAMP_S, 0), sent_s = arrived_s - trip_s;
     double own_s = own_time_s(spray, channel, bytes);
     double there_s = receipt->arrived_s - sent_s - own_s, back_s = arrived_s - receipt->arrived_s - receipt->held_s;
+    back_s = fmax(back_s, -own_s - there_s); /* no round trip is shorter than nothing, whatever a clock has done */
     if (fmax(there_s - floor->there_s, back_s - floor->back_s) > trip_s + JUMP_S) floor->there_s = floor->back_s = INFINITY;
     double drift_s = DRIFT * fmax(arrived_s - floor->heard_s, 0), beyond_s = there_s + back_s - 2 * channel->latency_s;
     *floor = (Floor){fmin(floor->there_s + drift_s, there_s), fmin(floor->back_s + drift_s, back_s), arrived_s, 0};
@@ -70,7 +71,7 @@ void delay_learn(Spray *spray, Channel *channel, const Flow *flow, Delay delay) 
     double target_s = delay_target_s(spray, channel, flow), beyond_s = delay.trip_s - 2 * channel->latency_s - delay.own_s;
     if (!region->spread_s) region->trip_s = beyond_s, region->spread_s = fmax(target_s, beyond_s) / 2;
     beyond_s = fmin(beyond_s, 2 * fmax(region->trip_s, 0) + PATIENCE * region->spread_s + 2 * target_s);
-    if (PAT_CLIP && queues_show(spray, flow)) beyond_s = fmin(beyond_s, region->trip_s + PAT_CLIP * (fmax(region->trip_s, 0) + 2 * target_s));
+    if (queues_show(spray, flow)) beyond_s = fmin(beyond_s, region->trip_s + fmax(region->trip_s, 0) / 2 + target_s);
     region->spread_s += (fabs(beyond_s - region->trip_s) - region->spread_s) / MEAN_OF;
     region->trip_s += (beyond_s - region->trip_s) / MEAN_OF;
     region->queue_s += (delay.queue_s - region->queue_s) / MEAN_OF;

@@ -35,6 +35,22 @@ void flow_stir(Spray *spray, Flow *flow) {
     if (list_empty(&flow->stirred)) list_put(&spray->stirred, &flow->stirred);
 }
 
+static Channel *channel_of(Pump *pump, const Task *task) {
+    return channel_for(pump, task->run->net, task->run->net->paths[task->own], false)->channel;
+}
+
+static double target_at(const Flow *flow, double bytes_per_s) {
+    return fmin(fmin(QUEUE_SHARE * FULL_QUEUE_BYTES / bytes_per_s, STEP_SHARE * flow->span_s), MOST_QUEUE_S);
+}
+
+static void count_frames(Pump *pump, const Run *run) {
+    for (const Task *task = run->tasks; task < run->tasks + run->program->send_count; task++) {
+        Channel *channel = channel_of(pump, task);
+        channel->frames = channel->counted == run->flow->step ? channel->frames + 1 : 1;
+        channel->counted = run->flow->step;
+    }
+}
+
 /* A step opens with the window that its timetable needs, unless the last one ended with less. */
 static void begin(Pump *pump, Run *run) {
     Spray *spray = pump->spray;
@@ -50,17 +66,13 @@ static void begin(Pump *pump, Run *run) {
     bool is_new = !flow->span_s;
     flow->users++, flow->run = run;
     flow->step = (uint16_t)((run->start.group + run->start.step * 0x9E3779B9u + run->start.tag) % UINT16_MAX + 1);
-    flow->span_s = 1 / run->start.speed, flow->progress = flow->lag = flow->lag_s = 0, flow->pace = 1;
-    flow->queue_s = fmin(fmin(QUEUE_SHARE * FULL_QUEUE_BYTES * busy_s / bytes, STEP_SHARE * flow->span_s), MOST_QUEUE_S);
+    flow->span_s = 1 / run->start.speed, flow->progress = flow->lag = flow->lag_s = 0;
+    flow->queue_s = target_at(flow, bytes / busy_s), flow->deepest_s = target_at(flow, slowest);
+    flow->sparse_frames = fmax(flow->span_s * slowest / (SPARSE_QUEUES * FULL_QUEUE_BYTES), SPARSE_FRAMES);
+    flow->front.step = 0;
+    if (queues_show(spray, flow)) count_frames(pump, run);
     flow->trip_s = 2 * latencies / bytes + 3 * spray->noise_s + flow->queue_s + 4 * spray->given.datagram_bytes * busy_s / bytes;
     flow->usual_trip_s = flow->trip_s;
-    flow->deepest_s = fmin(fmin(QUEUE_SHARE * FULL_QUEUE_BYTES / slowest, STEP_SHARE * flow->span_s), MOST_QUEUE_S);
-    flow->sparse_frames = fmax(flow->span_s * slowest / (SPARSE_QUEUES * FULL_QUEUE_BYTES), 1 / SPARSE_SHARE);
-    for (const Task *task = run->tasks; queues_show(spray, flow) && task < run->tasks + run->program->send_count; task++) {
-        Channel *channel = channel_for(pump, run->net, run->net->paths[task->own], false)->channel;
-        if (channel->counted != flow->step) channel->counted = flow->step, channel->frames = 0;
-        channel->frames++;
-    }
     flow->slack = within(SLACK_TARGETS * (flow->queue_s + spray->noise_s) / flow->trip_s, LEAST_SLACK, 1);
     bytes = bytes * run->coding.ratio + fmin(flow->passed_bytes, MOST_PASSED * bytes); /* it is likely to relay as much again */
     flow->passed_bytes = 0, flow->is_opening = false;
@@ -79,27 +91,20 @@ void flow_leave(Pump *pump, Run *run) {
 
 bool flow_expects_more(const Flow *flow) { return flow->run && flow->run->progress.unsent; }
 
-bool queues_show(const Spray *spray, const Flow *flow) { return flow->queue_s > SEEN_NOISES * spray->noise_s; }
+static bool has_room(const Flow *flow) { return flow->queued_bytes + flow->flying_bytes < AHEAD * flow->window_bytes; }
 
-static bool waits_its_turn(Pump *pump, Flow *flow, const Task *task) {
+/* If not, the flow wakes once it is. */
+static bool is_in_turn(Pump *pump, Flow *flow, const Task *task) {
     Spray *spray = pump->spray;
-    const Run *run = task->run;
-    if (!queues_show(spray, flow) || run != flow->run) return false;
-    Channel *channel = channel_for(pump, run->net, run->net->paths[task->own], false)->channel;
-    double target_s = fmin(QUEUE_SHARE * FULL_QUEUE_BYTES / channel->bytes_per_s, flow->deepest_s) + spray->noise_s, turn_s = 0;
-    const Tide *tides[] = {&channel->tide, &region_of(spray, channel)->tide};
-    for (int i = 0; i <= BY_RACK; i++) {
-        const Tide *tide = tides[i];
-        double ahead_s = (row_of(task)->due_s - tide->reached) / run->start.speed;
-        if (tide->step == flow->step) turn_s = fmax(turn_s, tide->at_s + fmin(ahead_s / tide->pace, ahead_s + MOST_SLIP * target_s) - TURN * target_s);
-    }
-    turn_s = fmax(turn_s, ways_ready_s(pump, channel, flow));
-    if (turn_s <= clock_s(pump)) return false;
-    spray->wake_s = fmin(spray->wake_s, flow->wake_s = fmin(flow->wake_s, turn_s));
-    return true;
+    if (!queues_show(spray, flow) || task->run != flow->run) return true;
+    Channel *channel = channel_of(pump, task);
+    double ready_s = fmax(front_ready_s(spray, channel, flow, row_of(task)->due_s), ways_ready_s(pump, channel, flow));
+    if (ready_s <= clock_s(pump)) return true;
+    spray->wake_s = fmin(spray->wake_s, flow->wake_s = fmin(flow->wake_s, ready_s));
+    return false;
 }
 
-static bool has_room(const Flow *flow) { return flow->queued_bytes + flow->flying_bytes < AHEAD * flow->window_bytes; }
+static bool may_go(Pump *pump, Flow *flow, const Task *task) { return has_room(flow) && is_in_turn(pump, flow, task); }
 
 /* For a send that is offered: whether it now waits. A resend does not, nor one that has waited for a relay. */
 bool flow_holds(Pump *pump, Task *task) {
@@ -108,31 +113,31 @@ bool flow_holds(Pump *pump, Task *task) {
     task->in_line = false;
     if (!run->net->sprays || run->start.flags & (TINY | URGENT)) return false;
     if (!run->flow) begin(pump, run);
-    if (task->stage != WAITING || (list_empty(&run->flow->line) && has_room(run->flow) && !waits_its_turn(pump, run->flow, task))) return false;
+    if (task->stage != WAITING || (list_empty(&run->flow->line) && may_go(pump, run->flow, task))) return false;
     task->stage = BLOCKED, task->in_line = true, task->first_s = clock_s(pump);
     list_put(&run->flow->line, &task->line);
     return true;
 }
 
 void flow_admit(Pump *pump, Flow *flow) {
-    while (!list_empty(&flow->line) && has_room(flow)) {
+    while (!list_empty(&flow->line) && may_go(pump, flow, OWNER(flow->line.next, Task, line))) {
         Task *task = OWNER(flow->line.next, Task, line);
-        if (waits_its_turn(pump, flow, task)) return;
         task->in_line = false;
         send_offer(pump, task);
     }
 }
 
+/* Early in a step scouts go less far ahead, or they would all meet the empty queues of its start. */
 static void look_ahead(Pump *pump, Run *run) {
     const Flow *flow = run->flow;
     double ahead_s = LOOK_AHEAD * flow->trip_s;
-    if (queues_show(pump->spray, flow) && AHEAD_TARGETS) ahead_s = flow->usual_trip_s + AHEAD_TARGETS * flow->deepest_s - flow->queue_s;
+    if (queues_show(pump->spray, flow))
+        ahead_s = flow->usual_trip_s + fmin(AHEAD_TARGETS * flow->deepest_s - flow->queue_s, flow->progress * flow->span_s);
     double reached = flow->progress + ahead_s / flow->span_s;
-    if (queues_show(pump->spray, flow)) reached = fmin(reached, flow->progress * (1 + AHEAD_RAMP) + LOOK_AHEAD * flow->usual_trip_s / flow->span_s);
     for (; run->scouted_count < run->program->send_count; run->scouted_count++) {
         const Task *task = &run->tasks[run->scouted_count];
         if (row_of(task)->due_s > reached) return;
-        if (!task->attempts) ways_look_ahead(pump, channel_for(pump, run->net, run->net->paths[task->own], false)->channel, flow, clock_s(pump));
+        if (!task->attempts) ways_look_ahead(pump, channel_of(pump, task), flow, clock_s(pump));
     }
 }
 
@@ -152,7 +157,7 @@ void flow_release(Pump *pump, Task *task) {
     flow_stir(pump->spray, task->run->flow);
 }
 
-Flow *flow_named(Spray *spray, uint32_t step) {
+Flow *flow_named(Spray *spray, uint16_t step) {
     int searched = 0;
     EACH(node, &spray->flows) {
         if (!step || searched++ == MOST_SEARCHED) break;
@@ -161,30 +166,13 @@ Flow *flow_named(Spray *spray, uint32_t step) {
     return NULL;
 }
 
-static double reached_by(const Flow *flow, double at_s) { return flow->reached + (at_s - flow->lag_s) * flow->pace * flow->run->start.speed; }
-
 void flows_hear(Spray *spray, const Head *head, double now_s) {
     Flow *flow = flow_named(spray, head->flow);
+    double progress = (double)head->progress / UINT16_MAX;
     spray->bytes_per_s = rate_of(head->speed);
     if (!flow) return;
-    double progress = (double)head->progress / UINT16_MAX, most = TURN_CLIP * flow->queue_s / flow->span_s;
-    double reached = flow->lag_s ? reached_by(flow, now_s) : progress;
-    double change = within(progress - reached, -most, most) / TURN_MEAN;
-    flow->reached = reached + change;
-    flow->pace = within(flow->pace + change * flow->span_s / (PACE_TRIPS * flow->usual_trip_s), LEAST_PACE, 1);
     flow->lag += (progress - fmin(flow->progress, 1) - flow->lag) / OTHERS, flow->lag_s = now_s;
-}
-
-void flows_tell(Spray *spray, Receipt *receipt, uint16_t step) {
-    const Flow *flow = flow_named(spray, step);
-    if (flow && flow->lag_s) receipt->flow = step, receipt->pace = (uint16_t)(flow->pace * UINT16_MAX), receipt->reached = (float)reached_by(flow, receipt->arrived_s);
-}
-
-void flow_take_turn(Spray *spray, Channel *channel, const Receipt *receipt, Delay delay) {
-    Flow *flow = flow_named(spray, receipt->flow);
-    if (!flow) return;
-    channel->tide = region_of(spray, channel)->tide = (Tide){flow->step, receipt->reached, delay.sent_s + delay.queue_s, fmax((double)receipt->pace / UINT16_MAX, LEAST_PACE)};
-    if (!list_empty(&flow->line)) flow_stir(spray, flow);
+    if (queues_show(spray, flow)) front_hear(flow, progress, now_s);
 }
 
 /* Without this, nothing would keep one of a link's flows from losing all of its window to others, or to TCP. */

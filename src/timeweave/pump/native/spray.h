@@ -7,6 +7,7 @@
  * masks.c      which source ports it may take
  * delays.c     what a receipt shows of queues and round trips
  * flows.c      a group's window on this host
+ * lockstep.c   the window that all senders to one rack share
  * arrivals.c   the receiver's side
  * pieces.c     all that touches a message's bytes
  */
@@ -54,30 +55,16 @@
 #define LEAST_TARGET 0.15 /* of the usual one, for a host that leads */
 #define MOST_TARGET 3.0   /* and for one that lags */
 
-#define TURN 1.1
-#define TURN_SEEN 0.0
-#define TURN_CLIP 2.0
-#define TURN_MEAN 16.0
-#define AHEAD_TARGETS 3.5
-#define AHEAD_COUNT 1.0
-#define AHEAD_WAIT 1.5
-#define AHEAD_LEAST 1.0
-#define AHEAD_WHOLE 1.0
-#define AHEAD_TAU 3.5
-#define PACE_TRIPS 4.0
-#define LEAST_PACE 0.2
-#define SPARSE_QUEUES 1.5
-#define SPARSE_SHARE 0.4
-#define MOST_SLIP 2.0
-#define BY_RACK 1.0
-#define PAT_CLIP 0.5
-#define RESTED 1.0
-#define AHEAD_KEEP 0.3
-#define AHEAD_RAMP 1.0
-#define AHEAD_VOLLEYS 2.0
-#define AHEAD_STAY 1.0
+/* The window that a rack's senders share. */
+#define FRONT_LEAD 1.2  /* targets by which a frame may be ahead of those that arrive. With half, links run empty */
+#define FRONT_HEADS 16.0 /* in the running mean of their progress */
+#define FRONT_CLIP 2.0  /* targets by which one head counts at most, so that a straggler holds nobody */
+#define FRONT_TRIPS 4.0 /* over which their pace is taken */
+#define LEAST_PACE 0.2  /* of the timetable's */
+#define MOST_SLIP 1.0   /* targets that a slow pace adds to a wait: else an old word would make itself true */
 
 /* Units. */
+#define LEAST_UNIT_BYTES 8192.0 /* so that at an MTU of 1,500, receipts take 1% of a link and not 4% */
 #define UNIT_S 300e-6      /* on its links. Longer units cost less processor, and balance links worse */
 #define WINDOW_UNITS 4.0   /* in a window at the least, or it would be all or nothing */
 #define SHORT_PIECES 8.0   /* pieces' times, and the noise, for which a receiver waits for the rest of a unit */
@@ -89,17 +76,23 @@
 #define STALE_TRIPS 2.0    /* with no receipt from a rack, after which scouts' round trips count */
 
 /* Ways, and the scouts that go beside units. */
-#define SCOUTING 0.4   /* scouts for each unit that meets its target, and a tenth of that with no queue */
-#define BUSY_TRIPS 100.0  /* a way that rests for longer gets none */
+#define SCOUTING 0.35   /* scouts for each unit that meets its target, and a tenth of that with no queue */
 #define LOSS_SCOUTS 2.0 /* after a loss */
 #define LOSS_QUEUES 3.0 /* targets of queue, for which a loss counts in its rack's mean */
-#define MOVING 3.0      /* how readily a way gives place to a quicker one */
+#define MOVING 4.0      /* how readily a way gives place to a quicker one */
 #define JUMPING 1.0     /* and to a far quicker one */
 #define CRAWLING 2.0    /* targets beyond its rack's mean queue, from which a way is left with no rival */
 #define SURE_NOISES 1.0 /* by which it must be quicker */
 #define CLONING 0.3     /* the chance that a unit with no idle way copies a good one, and draws no new one */
 
-/* The scouts that go ahead of a frame, to a host that has lately had none. */
+/* The scouts that go ahead of a frame, to a host that has lately had none. Where queues show: */
+#define SPARSE_QUEUES 1.5   /* full queues' times between a pair's frames, from which ways that move by receipts swing */
+#define SPARSE_FRAMES 2.5   /* of a pair in a step, below which receipts come too late in any case */
+#define AHEAD_TARGETS 2.8   /* of queue, there and back, that a scout may meet and yet be in time */
+#define AHEAD_SCALE 2.5     /* targets of queue that make a way e times less likely. Fewer make links swing */
+#define AHEAD_KEEPING 0.45  /* the chance that one of the two tries the last frame's way. More replays the last step's swings */
+#define AHEAD_WAIT 1.5      /* targets after which more go, if neither is back */
+/* And where they do not: */
 #define LOOK_AHEAD 0.9      /* round trips. With fewer they are not back in time, and with more they are out of date */
 #define FRESH_TRIPS 2.0     /* for which what a way has met still holds */
 #define AHEAD_SCOUTING 5.5  /* their chance, over the share of its target that the rack's queue is */
@@ -108,6 +101,7 @@
 #define SCOUTED_BYTES 100e3 /* that may follow one scout */
 
 /* Dead ways, and silent hosts. */
+#define DEAD_PROBES 2.0        /* by a lost way that go unanswered while its host is heard, after which it is dead */
 #define WARY_FROM 0.25         /* of its units overdue, from which a host sends payloads only by ways that have been answered */
 #define WARY_QUEUE 0.5         /* of its target: behind a longer queue, a unit is more likely late than lost */
 #define WARY_UNITS 16.0        /* in the running mean of that share */
@@ -140,17 +134,20 @@ struct Ends {
     End ends[];
 };
 
+/* How far in a step's timetable the heads have got that come to one host. */
 typedef struct {
     uint16_t step;
-    double reached, at_s, pace;
-} Tide;
+    double progress, pace; /* the second is a share of the timetable's */
+    double at_s;
+} Front;
 
 /* What the round trips to one rack have been beyond their paths' own. One pair has too few. */
 typedef struct {
     double queue_s, seen_s; /* the first counts losses too */
     double trip_s, spread_s;
     double least_s, heard_s, learned_s;
-    Tide tide;
+    double dead_s, healed_s; /* when a way to it was last found dead, and when such a way answered again */
+    Front front;             /* the latest that one of its hosts has told */
 } Region;
 
 /* A way as its channel knows it: the place of its end, and its source port. */
@@ -208,10 +205,16 @@ struct Channel {
         Draw usual, best;
         double sent_s, usual_s, best_s; /* and the queues that they met; infinite until they are back */
         double bytes;                   /* that are still to take the new way */
-        int volleys;
-        bool is_open;                   /* the frame has yet to choose */
+        bool is_open, has_more;         /* the frame has yet to choose; and further scouts have gone */
     } ahead;
-    Tide tide; uint16_t counted; int frames;
+    struct { /* a way that has lost a unit, and that scouts try until it answers */
+        Draw draw;
+        int misses;
+        double probed_s; /* 0 for none */
+    } lost;
+    uint16_t counted; /* the step in which it has so many `frames` */
+    int frames;
+    Front front;
     double used_s;
     double free_s; /* until when it takes any source port, since those allowed went unanswered */
     double rival_queue_s, rival_s;
@@ -241,9 +244,11 @@ struct Flow {
     bool is_opening;     /* a relay's window doubles in each round trip, until it meets a queue or a loss */
     double slack;        /* from 0 to 1: how far its window may be from what it uses */
     double queue_s;      /* its target, less the noise; 0 if each channel has its own */
+    double deepest_s;    /* the same, on its slowest path */
+    double sparse_frames; /* to one host in a step, up to which scouts go ahead of each */
     double trip_s, usual_trip_s, span_s;
+    Front front;
     double progress;     /* of its latest frame, on the timetable */
-    double reached, pace, deepest_s, sparse_frames;
     double lag, lag_s;   /* behind the heads that come; and when the latest did */
     double free_s, wake_s, used_s;
 };
@@ -313,6 +318,7 @@ static inline bool is_accepted(const Channel *channel) { return channel->id & 1;
 /* Its payload is still in a rank's buffer, which may be read only while its send is wanted and keeps its run busy. */
 static inline bool message_lies_in_rank(const Message *message) { return message->rest && message->rest->lender == message->body; }
 
+static inline bool queues_show(const Spray *spray, const Flow *flow) { return flow->queue_s > SEEN_NOISES * spray->noise_s; }
 static inline double slackened(const Flow *flow, double factor) { return 1 + (factor - 1) * flow->slack; }
 
 /* Of so many pieces from this one on. */
@@ -359,8 +365,8 @@ void way_answered(Pump *pump, const Unit *unit, double queue_s, double trip_s);
 void way_lost(Pump *pump, const Unit *unit, double now_s);
 void way_arrived(Channel *channel, const uint8_t *back, const Label *label);
 void ways_look_ahead(Pump *pump, Channel *channel, const Flow *flow, double now_s);
-double ways_ready_s(Pump *pump, Channel *channel, const Flow *flow);
-bool ways_are_in_doubt(const Spray *spray, Channel *channel);
+double ways_ready_s(Pump *pump, Channel *channel, const Flow *flow); /* until when a frame waits for its scouts */
+bool ways_are_in_doubt(Spray *spray, Channel *channel, double now_s);
 void ways_scout(Pump *pump, Channel *channel, int count);
 void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arrived_s);
 
@@ -389,6 +395,7 @@ void gauge_lost(Pump *pump, const Message *message, Draw draw, int bytes);
 /* flows.c */
 void flow_init(Flow *flow);
 Flow *flow_of(Pump *pump, uint64_t group);
+Flow *flow_named(Spray *spray, uint16_t step); /* NULL unless that step is running */
 void flow_stir(Spray *spray, Flow *flow);
 bool flow_expects_more(const Flow *flow);
 void flow_admit(Pump *pump, Flow *flow);
@@ -396,10 +403,12 @@ void flow_answered(Spray *spray, Flow *flow, Channel *channel, int bytes, Delay 
 void flows_reopen(Spray *spray);
 void flow_lost(Spray *spray, const Message *message, int bytes); /* or negative, for bytes that were only late */
 void flows_hear(Spray *spray, const Head *head, double now_s);
-void flows_tell(Spray *spray, Receipt *receipt, uint16_t step);
-void flow_take_turn(Spray *spray, Channel *channel, const Receipt *receipt, Delay delay);
-Flow *flow_named(Spray *spray, uint32_t step);
-bool queues_show(const Spray *spray, const Flow *flow);
+
+/* lockstep.c */
+void front_hear(Flow *flow, double progress, double arrived_s);
+void front_tell(Spray *spray, uint16_t step, Receipt *receipt);
+void front_learn(Spray *spray, Channel *channel, const Receipt *receipt, Delay delay);
+double front_ready_s(Spray *spray, Channel *channel, const Flow *flow, double progress);
 
 /* arrivals.c */
 /* So many pieces of one unit, each `stride` after the last. `head` is the first's, with the last's count. */

@@ -71,17 +71,25 @@ void unit_end(Pump *pump, Unit *unit) {
 
 /* Sending */
 
+/* A frame that scouts have gone ahead of takes one way in any case. */
 static int most_pieces(const Spray *spray, const Message *message) {
-    double bytes = fmin(UNIT_S * message->channel->bytes_per_s, message->flow->window_bytes / WINDOW_UNITS);
-    if (AHEAD_WHOLE && message->channel->ahead.is_open && queues_show(spray, message->flow)) bytes = fmax(bytes, AHEAD_WHOLE * message->channel->bytes_per_s * message->flow->queue_s);
+    const Channel *channel = message->channel;
+    const Flow *flow = message->flow;
+    double bytes = fmin(fmax(UNIT_S * channel->bytes_per_s, LEAST_UNIT_BYTES), flow->window_bytes / WINDOW_UNITS);
+    if (channel->ahead.is_open && queues_show(spray, flow)) bytes = fmax(bytes, flow->queue_s * channel->bytes_per_s);
     bytes = fmin(bytes, spray->given.burst_bytes);
     return (int)within(bytes / (message->piece_bytes + (int)sizeof(Head)), 1, MOST_BURST);
 }
 
+static bool is_silent(Pump *pump, Channel *channel) {
+    double now_s = clock_s(pump);
+    if (ways_are_in_doubt(pump->spray, channel, now_s)) channel_fall_silent(pump, channel, now_s);
+    return channel->silent_s;
+}
+
 /* NULL if its channel is silent. A message's units are of about one size. */
 static Unit *cut_fresh(Pump *pump, Message *message) {
-    if (ways_are_in_doubt(pump->spray, message->channel)) channel_fall_silent(pump, message->channel, clock_s(pump));
-    if (message->channel->silent_s) return message_queue(message, &message->channel->waiting), NULL;
+    if (is_silent(pump, message->channel)) return message_queue(message, &message->channel->waiting), NULL;
     if (message_lies_in_rank(message) && !message_is_wanted(pump, message)) return message_end(pump, message), NULL;
     int left = message->piece_count - message->next, most = most_pieces(pump->spray, message);
     int units = (left + most - 1) / most;
@@ -98,8 +106,7 @@ static Unit *cut_late(Pump *pump, Unit *unit) {
     Message *message = unit->message;
     int end = unit->first + unit->count, count = 0, most = most_pieces(pump->spray, message);
     if (!message_is_wanted(pump, message)) return message_end(pump, message), NULL;
-    if (ways_are_in_doubt(pump->spray, message->channel)) channel_fall_silent(pump, message->channel, clock_s(pump));
-    if (message->channel->silent_s) return list_put(&message->channel->parked, &unit->late), NULL;
+    if (is_silent(pump, message->channel)) return list_put(&message->channel->parked, &unit->late), NULL;
     while (unit->first < end && has_bit(message->got, unit->first)) unit->first++;
     while (unit->first + count < end && count < most && !has_bit(message->got, unit->first + count)) count++;
     if (!count) return unit_end(pump, unit), NULL;
@@ -291,7 +298,7 @@ void unit_hear(Pump *pump, const Receipt *receipt, double arrived_s) {
     int bytes = is_known ? pieces_bytes(message->length, message->piece_bytes, receipt->first, receipt->label.count) : 0;
     Delay delay = delay_measure(spray, channel, receipt, bytes, arrived_s);
     delay.trip_s = now_s - delay.sent_s;
-    flow_take_turn(spray, channel, receipt, delay);
+    front_learn(spray, channel, receipt, delay);
     tally_lost(pump, channel, receipt->label.end,
                receipt->verdict >= WHOLE_MESSAGE ? -receipt->label.count : -__builtin_popcountll(receipt->got));
     delay_learn(spray, channel, is_known ? message->flow : &spray->prompt, delay);

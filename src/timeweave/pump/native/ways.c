@@ -7,8 +7,13 @@
  * A dead switch takes most ways with it, and each payload that tried one would hold the window for a
  * timeout. So once many units are overdue the host is *wary*: scouts alone try ways, the old ones too,
  * until nearly all scouts are answered again.
+ *
+ * The ways that a host keeps all avoid what is dead, so they would never show that it has healed. Scouts
+ * therefore go on trying a dead way, and once it answers, all ways to that rack are drawn anew.
  */
 #include "spray.h"
+
+enum { BESIDE, BEFORE, PROBE }; /* what a scout is for, which its label has in place of a message */
 
 Way way_of(const Channel *channel, Draw draw) {
     Way way = {.port = draw.port};
@@ -40,10 +45,20 @@ static Draw allowed(const Spray *spray, const Channel *channel, Draw draw, doubl
     return now_s < channel->free_s ? draw : (Draw){draw.end, allowed_port(spray, channel->ends[draw.end].lane, draw.port)};
 }
 
-bool ways_are_in_doubt(const Spray *spray, Channel *channel) {
-    if (!spray->wary_s || is_accepted(channel)) return false;
+static bool has_dead_ways(Spray *spray, Channel *channel, double now_s) {
+    const Region *region = region_of(spray, channel);
+    return spray->wary_s || (region->dead_s > region->healed_s && now_s < region->dead_s + STUCK_S);
+}
+
+bool ways_are_in_doubt(Spray *spray, Channel *channel, double now_s) {
+    if (is_accepted(channel) || !has_dead_ways(spray, channel, now_s)) return false;
     if (channel->heard_s < spray->wary_s) channel->has_good = false, channel->idle_count = 0;
     return !channel->has_good;
+}
+
+/* Whether a scout's way was drawn by chance, so that it tells how ways fare at large. */
+static bool is_fair(const Channel *channel, Draw draw, int errand) {
+    return errand == BESIDE || (errand == BEFORE && !is_same(draw, channel->ahead.usual));
 }
 
 static void count_echo(Spray *spray, double sent_s, double now_s) {
@@ -52,19 +67,20 @@ static void count_echo(Spray *spray, double sent_s, double now_s) {
     spray->scouts = spray->echoes = 0, spray->counted_s = now_s;
 }
 
-static void scout(Pump *pump, const Channel *channel, Draw draw, const Flow *flow) {
-    bool is_ahead = flow;
+/* One that goes ahead of a frame names that frame's flow. */
+static void scout(Pump *pump, const Channel *channel, Draw draw, int errand, const Flow *flow) {
     double now_s = clock_s(pump);
     draw = allowed(pump->spray, channel, draw, now_s);
-    pump->spray->scouts += pump->spray->wary_s && !(is_ahead && is_same(draw, channel->ahead.usual));
+    pump->spray->scouts += pump->spray->wary_s && is_fair(channel, draw, errand);
     Burst *burst = spray_reply(pump->spray);
-    Label label = {.channel = channel->id, .message = is_ahead, .kind = SCOUT, .port = draw.port, .end = draw.end};
+    Label label = {.channel = channel->id, .message = (uint32_t)errand, .kind = SCOUT, .port = draw.port, .end = draw.end};
     if (burst) *burst = (Burst){.way = way_of(channel, draw), .count = 1, .datagram_bytes = sizeof(Head), .bytes = sizeof(Head),
-                                .head = {.label = label, .flow = flow ? flow->step : 0, .is_free = now_s < channel->free_s, .home = (uint16_t)pump->spray->given.home}};
+                                .head = {.label = label, .is_free = now_s < channel->free_s, .flow = flow ? flow->step : 0,
+                                         .home = (uint16_t)pump->spray->given.home}};
 }
 
 void ways_scout(Pump *pump, Channel *channel, int count) {
-    while (count--) scout(pump, channel, draw_new(pump->spray, channel), NULL);
+    while (count--) scout(pump, channel, draw_new(pump->spray, channel), BESIDE, NULL);
 }
 
 static double fullness(Spray *spray, Channel *channel, const Flow *flow) {
@@ -77,24 +93,62 @@ static double fullness(Spray *spray, Channel *channel, const Flow *flow) {
 void ways_look_ahead(Pump *pump, Channel *channel, const Flow *flow, double now_s) {
     Spray *spray = pump->spray;
     if (channel->silent_s || now_s < fmax(channel->used_s, channel->ahead.sent_s) + FRESH_TRIPS * flow->trip_s) return;
-    if (queues_show(spray, flow) && channel->frames > flow->sparse_frames) return;
-    if (channel->ahead.is_open && now_s < channel->ahead.sent_s + 8 * flow->trip_s && queues_show(spray, flow)) return;
-    if (channel->has_good && spray_chance(spray) > AHEAD_SCOUTING * fmax(fullness(spray, channel, flow), AHEAD_LEAST)) return;
-    channel->ahead.usual = channel->idle_count ? idle_at(channel, 0)->draw : channel->has_good ? channel->good : draw_new(spray, channel);
-    if (queues_show(spray, flow) && spray_chance(spray) > AHEAD_KEEP) channel->ahead.usual = draw_new(spray, channel);
+    bool shows = queues_show(spray, flow);
+    if (shows && channel->frames > flow->sparse_frames) return;
+    if (!shows && channel->has_good && spray_chance(spray) > AHEAD_SCOUTING * fmax(fullness(spray, channel, flow), 0.01)) return;
+    if (!(channel->idle_count || channel->has_good) || (shows && spray_chance(spray) > AHEAD_KEEPING)) channel->ahead.usual = draw_new(spray, channel);
+    else channel->ahead.usual = channel->idle_count ? idle_at(channel, 0)->draw : channel->good;
+    channel->ahead.has_more = false;
     channel->ahead.sent_s = now_s, channel->ahead.usual_s = channel->ahead.best_s = INFINITY, channel->ahead.is_open = true;
-    channel->ahead.volleys = 1;
-    scout(pump, channel, channel->ahead.usual, flow);
-    for (int i = 0; i < (queues_show(spray, flow) ? AHEAD_COUNT : 1); i++) scout(pump, channel, draw_new(spray, channel), flow);
+    scout(pump, channel, channel->ahead.usual, BEFORE, flow);
+    scout(pump, channel, draw_new(spray, channel), BEFORE, flow);
 }
 
 double ways_ready_s(Pump *pump, Channel *channel, const Flow *flow) {
     if (!channel->ahead.is_open || channel->silent_s || fmin(channel->ahead.usual_s, channel->ahead.best_s) < INFINITY) return 0;
-    double due_s = channel->ahead.sent_s + channel->ahead.volleys * (flow->usual_trip_s + AHEAD_WAIT * flow->deepest_s);
-    if (clock_s(pump) < due_s || channel->ahead.volleys >= AHEAD_VOLLEYS) return due_s;
-    for (int i = 0; i < SILENT_SCOUTS; i++) scout(pump, channel, draw_new(pump->spray, channel), flow);
-    channel->ahead.volleys++;
-    return ways_ready_s(pump, channel, flow);
+    double wait_s = flow->usual_trip_s + AHEAD_WAIT * flow->deepest_s;
+    if (!channel->ahead.has_more && clock_s(pump) >= channel->ahead.sent_s + wait_s) {
+        for (int i = 0; i < SILENT_SCOUTS; i++) scout(pump, channel, draw_new(pump->spray, channel), BEFORE, flow);
+        channel->ahead.has_more = true;
+    }
+    return channel->ahead.sent_s + (1 + channel->ahead.has_more) * wait_s;
+}
+
+/* Where queues show, the frame takes either of its scouts' ways, and the quicker is only the likelier. */
+static void follow_scouts(Spray *spray, Channel *channel, const Flow *flow, double now_s) {
+    double best_s = channel->ahead.best_s, chance = spray_chance(spray);
+    channel->ahead.is_open = false, channel->ahead.bytes = SCOUTED_BYTES;
+    if (queues_show(spray, flow)) {
+        bool moves = best_s < INFINITY && chance * (1 + exp((best_s - channel->ahead.usual_s) / (AHEAD_SCALE * flow->deepest_s))) < 1;
+        if (!moves) channel->ahead.best = channel->ahead.usual;
+        if (!moves && channel->ahead.usual_s == INFINITY && channel->has_good) channel->ahead.best = channel->good;
+        channel->idle_count = 0;
+        return;
+    }
+    double usual_s = fmin(channel->ahead.usual_s, now_s - channel->ahead.sent_s); /* if its scout is not back */
+    double gain_s = fmax(usual_s - fmax(best_s, 0) - SURE_NOISES * spray->noise_s, 0);
+    double share = gain_s / (fmax(usual_s, 0) + delay_target_s(spray, channel, flow));
+    if (chance >= AHEAD_MOVING * gain_s / flow->trip_s + AHEAD_JUMPING * share * share * share * share) channel->ahead.bytes = 0;
+}
+
+static void probe_lost(Pump *pump, Channel *channel, const Flow *flow, double now_s) {
+    Spray *spray = pump->spray;
+    double probed_s = channel->lost.probed_s;
+    if (!probed_s || channel->heard_s < probed_s || now_s < probed_s + delay_patience_s(spray, channel, flow, CHEAP_BYTES)) return;
+    Region *region = region_of(spray, channel);
+    if (probed_s < region->healed_s) channel->lost.misses = 0;
+    if (channel->lost.misses++ >= DEAD_PROBES) region->dead_s = now_s;
+    channel->lost.probed_s = now_s;
+    scout(pump, channel, channel->lost.draw, PROBE, NULL);
+}
+
+/* An answer to an earlier probe shows that the way was only slow. */
+static void hear_probe(Spray *spray, Channel *channel, Draw draw, double sent_s, double now_s) {
+    Region *region = region_of(spray, channel);
+    if (!is_same(draw, channel->lost.draw)) return;
+    bool was_dead = channel->lost.misses > DEAD_PROBES && sent_s > channel->lost.probed_s - 2 * STAMP_S;
+    if (was_dead && region->dead_s > region->healed_s) region->healed_s = now_s, spray->wary_s = spray->overdue = 0;
+    channel->lost.probed_s = channel->lost.misses = 0;
 }
 
 void way_keep(Channel *channel, Draw draw, double used_s, double queue_s) {
@@ -125,21 +179,10 @@ void way_choose(Pump *pump, Unit *unit, double now_s) {
     Spray *spray = pump->spray;
     Channel *channel = unit->message->channel;
     const Flow *flow = unit->message->flow;
-    /* The ways that it has kept all avoid what has healed. */
-    if (channel->used_s < spray->healed_s && !is_accepted(channel)) channel->idle_count = channel->has_good = false;
-    if (!unit->tries && channel->ahead.is_open && queues_show(spray, flow)) {
-        double gain_s = channel->ahead.usual_s - channel->ahead.best_s;
-        bool moves = channel->ahead.best_s < INFINITY && spray_chance(spray) * (1 + AHEAD_STAY * exp(-gain_s / (AHEAD_TAU * flow->deepest_s))) < 1;
-        if (!moves) channel->ahead.best = channel->ahead.usual;
-        channel->ahead.is_open = false, channel->ahead.bytes = SCOUTED_BYTES;
-        channel->idle_count = 0;
-    } else if (!unit->tries && channel->ahead.is_open) {
-        double usual_s = fmin(channel->ahead.usual_s, now_s - channel->ahead.sent_s); /* if its scout is not back */
-        double gain_s = fmax(usual_s - fmax(channel->ahead.best_s, 0) - SURE_NOISES * spray->noise_s, 0);
-        double share = gain_s / (fmax(usual_s, 0) + delay_target_s(spray, channel, flow));
-        bool moves = spray_chance(spray) < AHEAD_MOVING * gain_s / flow->trip_s + AHEAD_JUMPING * share * share * share * share;
-        channel->ahead.is_open = false, channel->ahead.bytes = moves ? SCOUTED_BYTES : 0;
-    }
+    double healed_s = fmax(spray->healed_s, region_of(spray, channel)->healed_s);
+    if (channel->used_s < healed_s && !is_accepted(channel)) channel->idle_count = channel->has_good = false;
+    probe_lost(pump, channel, flow, now_s);
+    if (!unit->tries && channel->ahead.is_open) follow_scouts(spray, channel, flow, now_s);
     bool is_scouted = !unit->tries && channel->ahead.bytes > 0;
     channel->ahead.bytes -= unit->bytes, channel->used_s = now_s;
     unit->rested_s = 0, unit->last_queue_s = NAN;
@@ -151,12 +194,12 @@ void way_choose(Pump *pump, Unit *unit, double now_s) {
         unit->draw = idle.draw, unit->rested_s = fmin((ticks(now_s) - idle.used) * STAMP_S, flow->span_s);
         unit->last_queue_s = idle.queue_s;
     } else {
-        unit->draw = channel->has_good && (spray_chance(spray) < CLONING || spray->wary_s) ? channel->good : draw_new(spray, channel);
+        unit->draw = channel->has_good && (spray_chance(spray) < CLONING || has_dead_ways(spray, channel, now_s)) ? channel->good
+                                                                                                                  : draw_new(spray, channel);
     }
     if (is_scouted) unit->draw = channel->ahead.best, unit->last_queue_s = NAN;
     unit->draw = allowed(spray, channel, unit->draw, now_s);
-    bool is_busy = !is_scouted && !is_accepted(channel) && unit->rested_s < BUSY_TRIPS * flow->trip_s;
-    if (is_busy && spray_chance(spray) < SCOUTING * within(fullness(spray, channel, flow), 0.1, 1)) ways_scout(pump, channel, 1);
+    if (!is_scouted && !is_accepted(channel) && spray_chance(spray) < SCOUTING * within(fullness(spray, channel, flow), 0.1, 1)) ways_scout(pump, channel, 1);
 }
 
 /* If all of a slow link's senders left it at once, they would only carry its queue to another. So the
@@ -175,7 +218,7 @@ void way_answered(Pump *pump, const Unit *unit, double queue_s, double trip_s) {
     }
     double gain_s = channel->rival_s >= unit->sent_s - 2 * STAMP_S ? fmax(queue_s - channel->rival_queue_s - SURE_NOISES * spray->noise_s, 0) : 0;
     double share = gain_s / (fmax(queue_s, 0) + target_s);
-    double chance = MOVING * gain_s / (RESTED * unit->rested_s + trip_s) + JUMPING * share * share * share * share;
+    double chance = MOVING * gain_s / (unit->rested_s + trip_s) + JUMPING * share * share * share * share;
     bool moves = gain_s && spray_chance(spray) < chance;
     trust(channel, moves ? channel->rival : unit->draw, unit->sent_s, moves ? NAN : queue_s);
     if (!isnan(unit->last_queue_s) && unit->rested_s < 2 * unit->message->flow->trip_s) delay_note_noise(spray, queue_s - unit->last_queue_s);
@@ -192,6 +235,7 @@ void way_lost(Pump *pump, const Unit *unit, double now_s) {
     way_report(pump, channel, unit->draw, unit->bytes, -1);
     delay_note_loss(pump->spray, channel, unit->message->flow);
     if (is_same(channel->ahead.best, unit->draw)) channel->ahead.bytes = 0;
+    if (!channel->lost.probed_s && !is_accepted(channel)) channel->lost.draw = unit->draw, channel->lost.probed_s = unit->sent_s;
     for (uint32_t i = 0; i < channel->idle_count; i++)
         if (!is_same(idle_at(channel, i)->draw, unit->draw)) *idle_at(channel, kept++) = *idle_at(channel, i);
     channel->idle_count = kept;
@@ -206,10 +250,11 @@ void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arriv
     Draw draw = {echo->label.end, echo->label.port};
     if (draw.end >= channel->end_count) return;
     Delay delay = delay_measure(spray, channel, echo, 0, arrived_s);
-    flow_take_turn(spray, channel, echo, delay);
-    if (!echo->label.message || !is_same(draw, channel->ahead.usual)) gauge_arrived(pump, channel, &spray->prompt, draw, 0, delay);
-    if (!echo->label.message || !is_same(draw, channel->ahead.usual)) count_echo(spray, delay.sent_s, arrived_s);
-    if (echo->label.message && delay.sent_s > channel->ahead.sent_s - 2 * STAMP_S) {
+    int errand = (int)echo->label.message;
+    if (errand == PROBE) return hear_probe(spray, channel, draw, delay.sent_s, arrived_s);
+    front_learn(spray, channel, echo, delay);
+    if (is_fair(channel, draw, errand)) gauge_arrived(pump, channel, &spray->prompt, draw, 0, delay), count_echo(spray, delay.sent_s, arrived_s);
+    if (errand == BEFORE && delay.sent_s > channel->ahead.sent_s - 2 * STAMP_S) {
         if (is_same(draw, channel->ahead.usual)) channel->ahead.usual_s = delay.queue_s;
         else if (delay.queue_s < channel->ahead.best_s) channel->ahead.best = draw, channel->ahead.best_s = delay.queue_s;
     }
@@ -218,7 +263,7 @@ void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arriv
     if (!channel->has_good || is_stale) delay_learn(spray, channel, &spray->prompt, delay);
     if (!channel->has_good) {
         trust(channel, draw, delay.sent_s, NAN);
-    } else if (!echo->label.message && delay.sent_s > channel->rival_s && delay.trip_s < delay_patience_s(spray, channel, &spray->prompt, CHEAP_BYTES)) {
+    } else if (errand == BESIDE && delay.sent_s > channel->rival_s && delay.trip_s < delay_patience_s(spray, channel, &spray->prompt, CHEAP_BYTES)) {
         channel->rival = draw, channel->rival_s = delay.sent_s, channel->rival_queue_s = fmax(delay.queue_s, 0);
     }
 }
