@@ -44,7 +44,6 @@ def test_steps_settle_beside_a_slow_uplink_where_switches_ignore_ports():
         require_within(WORST, steps[ADAPTED:])
 
 
-@still_open("a few settled steps are slower than the rest", "times the bound")
 def test_steps_settle_beside_a_slow_uplink_with_no_route_known():
     for steps in runs(beside_a_slow_uplink(silent_switches=True)):
         require_within(WORST, steps[ADAPTED:])

@@ -110,7 +110,8 @@ class Ratings:
         self._judge_losses(seen)
         died = self._judge_deaths(seen, now)
         traced = units.only(units.rows["is_traced"])
-        self._factor[self._leader[self._members.learn(traced, self.doubted(now))]] = 1
+        healed = self._members.learn(traced, self.doubted(now))
+        self._factor[self._leader[np.r_[healed, healed ^ 1]]] = 1  # it may have stood for both ways
         is_alive = (seen.units + seen.scouts) * ~self._members.has_others > 0
         is_alive |= traced.total(~traced.is_lost) > 0
         missed = self._members.missed + self._missed

@@ -137,7 +137,7 @@ static void look_ahead(Pump *pump, Run *run) {
     for (; run->scouted_count < run->program->send_count; run->scouted_count++) {
         const Task *task = &run->tasks[run->scouted_count];
         if (row_of(task)->due_s > reached) return;
-        if (!task->attempts) ways_look_ahead(pump, channel_of(pump, task), flow, clock_s(pump));
+        if (!task->attempts) ways_look_ahead(pump, channel_of(pump, task), flow, (row_of(task)->due_s - flow->progress) * flow->span_s);
     }
 }
 
@@ -176,7 +176,7 @@ void flows_hear(Spray *spray, const Head *head, double now_s) {
 }
 
 /* Without this, nothing would keep one of a link's flows from losing all of its window to others, or to TCP. */
-static double boldness(const Flow *flow) {
+double flow_boldness(const Flow *flow) {
     if (!flow->run) return 1;
     double needed_bytes = flow->usual_bytes * flow->run->start.speed * fmax(flow->trip_s / flow->usual_trip_s / CROWDED_TRIPS, 1);
     return pow(within(needed_bytes / flow->window_bytes, LEAST_NEED, MOST_NEED), FAIRNESS);
@@ -201,7 +201,7 @@ static double blame(Spray *spray, const Message *message) {
 void flow_lost(Spray *spray, const Message *message, int bytes) {
     Flow *flow = message->flow;
     flow->is_opening = false;
-    flow->window_bytes = fmax(flow->window_bytes - LOSS_CUT * sqrt(flow->slack) * blame(spray, message) * bytes / boldness(flow), flow->least_bytes);
+    flow->window_bytes = fmax(flow->window_bytes - LOSS_CUT * sqrt(flow->slack) * blame(spray, message) * bytes / flow_boldness(flow), flow->least_bytes);
 }
 
 void flow_answered(Spray *spray, Flow *flow, Channel *channel, int bytes, Delay delay) {
@@ -209,7 +209,7 @@ void flow_answered(Spray *spray, Flow *flow, Channel *channel, int bytes, Delay 
     if (!flow->trip_s) flow->trip_s = delay.trip_s + spray->noise_s;
     double usual_s = delay_target_s(spray, channel, flow);
     double lag = flow->lag_s ? flow->lag * flow->span_s / flow->trip_s + LAG_BIAS : 0;
-    double target_s = usual_s * boldness(flow) * within(1 + LAG_GAIN * lag, LEAST_TARGET, queues_show(spray, flow) ? MOST_HURRY : MOST_TARGET);
+    double target_s = usual_s * flow_boldness(flow) * within(1 + LAG_GAIN * lag, LEAST_TARGET, queues_show(spray, flow) ? MOST_HURRY : MOST_TARGET);
     double change = GROWTH * within((target_s - fmax(delay.queue_s, 0)) / fmin(flow->trip_s, DELAY_TARGETS * usual_s), -LEAST_CHANGE, 1);
     if (flow->is_opening && region_of(spray, channel)->queue_s > usual_s) flow->is_opening = false;
     if (change > 0 && queues_show(spray, flow)) change *= within(1 + HURRY * lag, 1, MOST_HURRY);

@@ -47,6 +47,7 @@ static double reached_s(const Front *front, const Flow *flow, double progress, d
 /* When a frame may leave that is so far into its timetable. */
 double front_ready_s(Spray *spray, Channel *channel, const Flow *flow, double progress) {
     double target_s = fmin(QUEUE_SHARE * FULL_QUEUE_BYTES / channel->bytes_per_s, flow->deepest_s) + spray->noise_s;
+    double lead_s = FRONT_LEAD * target_s * fmax(flow_boldness(flow), 1); /* since a queue may be others' */
     double own_s = reached_s(&channel->front, flow, progress, target_s);
-    return fmax(own_s, reached_s(&region_of(spray, channel)->front, flow, progress, target_s)) - FRONT_LEAD * target_s;
+    return fmax(own_s, reached_s(&region_of(spray, channel)->front, flow, progress, target_s)) - lead_s;
 }

@@ -364,7 +364,7 @@ void way_keep(Channel *channel, Draw draw, double used_s, double queue_s);
 void way_answered(Pump *pump, const Unit *unit, double queue_s, double trip_s);
 void way_lost(Pump *pump, const Unit *unit, double now_s);
 void way_arrived(Channel *channel, const uint8_t *back, const Label *label);
-void ways_look_ahead(Pump *pump, Channel *channel, const Flow *flow, double now_s);
+void ways_look_ahead(Pump *pump, Channel *channel, const Flow *flow, double left_s); /* until its frame is due */
 double ways_ready_s(Pump *pump, Channel *channel, const Flow *flow); /* until when a frame waits for its scouts */
 bool ways_are_in_doubt(Spray *spray, Channel *channel, double now_s);
 void ways_scout(Pump *pump, Channel *channel, int count);
@@ -397,6 +397,7 @@ void flow_init(Flow *flow);
 Flow *flow_of(Pump *pump, uint64_t group);
 Flow *flow_named(Spray *spray, uint16_t step); /* NULL unless that step is running */
 void flow_stir(Spray *spray, Flow *flow);
+double flow_boldness(const Flow *flow);
 bool flow_expects_more(const Flow *flow);
 void flow_admit(Pump *pump, Flow *flow);
 void flow_answered(Spray *spray, Flow *flow, Channel *channel, int bytes, Delay delay);

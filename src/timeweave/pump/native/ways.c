@@ -90,13 +90,15 @@ static double fullness(Spray *spray, Channel *channel, const Flow *flow) {
 /* Among many hosts, a pair's frames are far apart, and the queues that the last one met are long gone.
  * Ways that moved by those would swing from link to link.
  */
-void ways_look_ahead(Pump *pump, Channel *channel, const Flow *flow, double now_s) {
+void ways_look_ahead(Pump *pump, Channel *channel, const Flow *flow, double left_s) {
     Spray *spray = pump->spray;
+    double now_s = clock_s(pump);
     if (channel->silent_s || now_s < fmax(channel->used_s, channel->ahead.sent_s) + FRESH_TRIPS * flow->trip_s) return;
     bool shows = queues_show(spray, flow);
-    if (shows && channel->frames > flow->sparse_frames) return;
+    if (shows && (channel->frames > flow->sparse_frames || left_s < 2 * channel->latency_s)) return;
     if (!shows && channel->has_good && spray_chance(spray) > AHEAD_SCOUTING * fmax(fullness(spray, channel, flow), 0.01)) return;
-    if (!(channel->idle_count || channel->has_good) || (shows && spray_chance(spray) > AHEAD_KEEPING)) channel->ahead.usual = draw_new(spray, channel);
+    bool keeps = !shows || has_dead_ways(spray, channel, now_s) || spray_chance(spray) < AHEAD_KEEPING;
+    if (!keeps || !(channel->idle_count || channel->has_good)) channel->ahead.usual = draw_new(spray, channel);
     else channel->ahead.usual = channel->idle_count ? idle_at(channel, 0)->draw : channel->good;
     channel->ahead.has_more = false;
     channel->ahead.sent_s = now_s, channel->ahead.usual_s = channel->ahead.best_s = INFINITY, channel->ahead.is_open = true;
