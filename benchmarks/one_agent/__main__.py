@@ -38,7 +38,7 @@ CASES = {
     "unpaced": (Case(haste=10), "none"),
 }
 WARM_UP_STEPS = 3
-MOST_CORES, MOST_OTHERS_CORES = 10, 6
+MOST_CORES = 10
 INSIDE = "TIMEWEAVE_ONE_AGENT_INSIDE"
 
 
@@ -93,7 +93,7 @@ def main(
     whole = clusters.whole_cluster(clusters.leaf_spine(racks), "all-to-all", parse_size(size))
     schedule, least_s = plan(whole)[0], bound_s(whole)
     usable = sorted(os.sched_getaffinity(0))
-    others_cores = usable[-min(max(len(usable) // 2, 1), MOST_OTHERS_CORES) :]
+    others_cores = usable[-min(max(len(usable) // 2, 1), cores) :]
     os.sched_setaffinity(0, usable[: min(cores, len(usable) - len(others_cores)) or 1])
     for name in names or CASES:
         case, target = CASES[name]
