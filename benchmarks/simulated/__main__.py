@@ -42,7 +42,10 @@ def line(step: Step, links: bool) -> str:
     if step.busiest_s:
         notes += ["| Python ms:", *(f"{k} {v * 1e3:.0f}," for k, v in step.busiest_s.items())]
         notes += [f"usual {step.usual_busy_s * 1e3:.0f},"]
-        notes += [f"longest callback {step.longest_callback_s * 1e3:.0f}"]
+        notes += [
+            f"longest callback {step.longest_callback_s * 1e3:.0f},",
+            f"{step.leased_calls} in C",
+        ]
     if links:
         notes += [f"| {k} dropped {v:.0f}" for k, v in step.most_drops.items()]
         notes += [f"| {k} queued {v * 1e3:.3g} ms" for k, v in step.longest_queues_s.items()]

@@ -29,7 +29,7 @@ class Agents:
     def __init__(self, scene: Scene, network: Network, stack: ExitStack, timeout_s: float) -> None:
         self._timeout_s = timeout_s
         self.hosts: list[Host] = network.hosts
-        stack.callback(lambda: [host.pump.close() for host in self.hosts])
+        stack.callback(lambda: [host.close() for host in self.hosts])
         loop = EventLoop(network, on_this_thread)
         stack.enter_context(loop.running())
         self.controller = Controller(loop)

@@ -49,6 +49,14 @@ class Host:
         action(*arguments)
         self._native.sim_serve(self.index, False)
 
+    def close(self) -> None:
+        self.pump.close()
+
+    @property
+    def true_s(self) -> float:
+        """On the network's clock, when what it does now takes effect."""
+        return self.network.now
+
     def receive(self, data: bytes) -> None:
         self.run(self.node.on_datagram, data, self.now())
 

@@ -2,13 +2,16 @@
 
 An agent has one Python thread, so a callback waits for those before it. What a callback does takes
 effect as late as the time that it had used by then. The pump has threads of its own, and is free.
+Steps that repeat run in the C of `protocol.short`, as in a real agent, and that is counted too.
 """
 
 from __future__ import annotations
 
+import ctypes
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from ctypes import CFUNCTYPE, c_double, c_int, c_int64, c_uint32, c_void_p
 from functools import partial
 from typing import TYPE_CHECKING, ClassVar
 from unittest.mock import patch
@@ -16,7 +19,11 @@ from unittest.mock import patch
 from benchmarks.simulated.host import Host
 from benchmarks.simulated.network import Network
 from benchmarks.simulated.scene import Scene
-from timeweave.pump.pump import Lane
+from timeweave.agent.leased import LINGER_S
+from timeweave.protocol.short.host import Outside
+from timeweave.protocol.short.library import address_of_function
+from timeweave.pump.pump import Begun, Lane
+from timeweave.pump.tables import LANE_BYTES
 
 if TYPE_CHECKING:
     from benchmarks.simulated.controller import Controller
@@ -33,9 +40,72 @@ class BusyHost(Host):
     def __init__(self, network: Network, controller: Controller, index: int, scene: Scene) -> None:
         self._clock, self._factor = scene.processor_clock, scene.processor_factor or 0.0
         self.busy_s = self.longest_s = 0.0  # as measured, since the step began
-        self._began_s = self._free_s = 0.0
+        self._began_s = self._free_s = self._paid_s = 0.0
+        self._turn_s = 0.0  # when the C's present turn began: our own clock would cost it too much
         self._waiting: deque[Callable[[], object]] = deque()
         super().__init__(network, controller, index, scene.silent_switches)
+        self.listeners: list[tuple[int, Callable[[bytes], None]]] = []  # with ranks, by descriptor
+        self.leased_steps = 0
+        tell = CFUNCTYPE(c_int, c_int, c_void_p, c_int)(self._tell)
+        post = CFUNCTYPE(None, c_void_p, c_int, c_void_p, c_int)(self._post)
+        now = CFUNCTYPE(c_double)(lambda: self._turn_s or self.now())
+        short, native = self.node.site.short, self._native
+        short.connect(Outside(now, tell, post, b"".join, lambda: None))
+        self._timed = {  # as Python's calls are
+            "start": CFUNCTYPE(c_void_p, *[c_void_p] * 4, c_uint32, c_void_p)(self._start),
+            "pace": CFUNCTYPE(None, c_void_p, c_void_p, *[c_double] * 3)(native.pump_pace),
+            "stop": CFUNCTYPE(c_int64, *[c_void_p] * 3, c_int)(lambda *it: native.pump_stop(*it)),
+        }
+        for name, function in self._timed.items():
+            setattr(short.c, name, address_of_function(function))
+
+    def close(self) -> None:
+        for lease, *_ in self.node.site.short.leases.values():
+            Begun(lease.run, 0, 0, False, False, None).stop(self.pump)
+        super().close()
+
+    @property
+    def true_s(self) -> float:
+        return self.network.now + self._ahead_s()
+
+    def pay_for(self, messages: int) -> None:
+        self._began_s -= DATAGRAM_S * messages
+        self._paid_s += DATAGRAM_S * messages
+
+    def _start(self, pump: int, program: int, net: int, start: int, *rest: int) -> int:
+        given = ctypes.cast(start, ctypes.c_char_p)
+        return self._native.pump_start(pump, program, net, given, *rest)
+
+    def _tell(self, descriptor: int, address: int, length: int) -> bool:
+        ranks, hear = self.listeners[descriptor]
+        self.pay_for(ranks)
+        self._uncounted(lambda: hear(ctypes.string_at(address, length)))
+        return True
+
+    def _post(self, targets: int, count: int, address: int, length: int) -> None:
+        def post() -> None:
+            packed = ctypes.string_at(targets, count * LANE_BYTES)
+            lanes = [packed[at : at + LANE_BYTES] for at in range(0, len(packed), LANE_BYTES)]
+            self._send(lanes, ctypes.string_at(address, length))
+
+        self.pay_for(count)
+        self._uncounted(post)
+
+    def offer(self, name: str, *arguments: object) -> int | None:
+        """Calls the C as `agent.leased` does while steps keep coming; else returns None."""
+        short = self.node.site.short
+        if not short.leases or self.pump.runs or Host.now(self) > short.c.active_s + LINGER_S:
+            return None
+        self._turn_s, function = Host.now(self), getattr(short.native, name)
+        self._began_s = self._clock() - self._paid_s  # a real agent has run no Python to get here
+        result = function(short.address, *arguments)
+        self._turn_s, used_s = 0.0, self._clock() - self._began_s
+        if short.c.is_wanted:
+            short.review()
+        else:
+            short.watch()
+            self._began_s = self._clock() - used_s
+        return result
 
     def run(self, action: Callable[..., object], *arguments: object) -> None:
         self._waiting.append(partial(action, *arguments))
@@ -48,7 +118,8 @@ class BusyHost(Host):
     def answer_bell(self) -> None:
         def answer() -> None:
             self._uncounted(self._native.sim_serve, self.index, False)
-            self.pump.dispatch(self)
+            if self.offer("short_collect") != 0:
+                self.pump.dispatch(self)
             self._uncounted(self._native.sim_serve, self.index, True)
 
         self.run(answer)
@@ -67,8 +138,11 @@ class BusyHost(Host):
         super().offload(partial(self._uncounted, work), done)
 
     def datagrams(self, lanes: list[Lane], data: bytes) -> None:
-        self._began_s -= DATAGRAM_S * len(lanes)
-        self.network.at(self.network.now + self._ahead_s(), partial(super().datagrams, lanes, data))
+        self.pay_for(len(lanes))
+        self._send(lanes, data)
+
+    def _send(self, lanes: list[Lane], data: bytes) -> None:
+        self.network.at(self.true_s, partial(super().datagrams, lanes, data))
 
     def call_pump(self, function: Callable[..., object], *arguments: object) -> object:
         """With the pump's clock as far ahead as this callback's."""
@@ -81,8 +155,9 @@ class BusyHost(Host):
         return result
 
     def _read(self, data: bytes, arrived_s: float) -> None:
-        self._began_s -= DATAGRAM_S
-        self.node.on_datagram(data, arrived_s)
+        self.pay_for(1)
+        if not self.offer("short_hear", data, len(data), arrived_s):
+            self.node.on_datagram(data, arrived_s)
 
     def _ahead_s(self) -> float:
         return self._factor * (self._clock() - self._began_s) if BusyHost.running is self else 0.0
@@ -96,7 +171,7 @@ class BusyHost(Host):
     def _run_next(self) -> None:
         while self._waiting and self.network.now >= self._free_s:
             self._native.sim_enter(self.index)
-            BusyHost.running, self._began_s = self, self._clock()
+            BusyHost.running, self._paid_s, self._began_s = self, 0.0, self._clock()
             try:
                 self._waiting[0]()
             finally:
@@ -123,6 +198,7 @@ def timed_pumps(network: Network) -> Iterator[None]:
 
     with ExitStack() as stack:
         for name in TIMED_CALLS:
-            timed = partial(call, getattr(network.native, name))
+            timed = partial(call, function := getattr(network.native, name))
+            vars(timed)["_as_parameter_"] = function  # for those who take its address
             stack.enter_context(patch.object(network.native, name, timed))
         yield

@@ -7,11 +7,17 @@ from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from functools import cache, partial
 from itertools import pairwise
+from typing import Any
 
+import msgspec
 import numpy as np
 
 from benchmarks.simulated.controller import JOB
 from benchmarks.simulated.host import Host
+from benchmarks.simulated.processor import BusyHost
+from timeweave.agent import ipc
+from timeweave.agent.link import Link
+from timeweave.agent.requests import SharedMemory
 from timeweave.bench.judge import AMPLE_S
 from timeweave.bench.payload import element_type
 from timeweave.model.membership import Member, Membership
@@ -20,8 +26,11 @@ from timeweave.protocol.calls import RankCall
 from timeweave.protocol.world import NO_SAVING, Saving
 
 ARRIVAL_TIMEOUT_S = 30.0
+MOST_BYTES, MAP_NORESERVE = 1 << 38, 0x4000  # of a buffer
+BUFFERS, COUNTS = range(2)  # a client's segments
 
 Calls = list[RankCall]  # one step's, by rank
+_decode = msgspec.msgpack.Decoder(ipc.ToClient).decode
 
 
 class Client:
@@ -47,10 +56,13 @@ class Client:
 
     def call_at(self, time_s: float, steps: list[Calls]) -> None:
         self.waiting, (calls, *self._later) = not self.failure, steps
-        self.host.network.at(time_s, partial(self.host.run, lambda: self._group.call(self, calls)))
+        self.host.network.at(time_s, partial(self._call, calls))
+
+    def _call(self, calls: Calls) -> None:
+        self.host.run(lambda: self._group.call(self, calls))
 
     def held(self, step: int, version: str, fallback: bool) -> bool:
-        self.version, self.fallback, self.whole_s = version, fallback, self.host.network.now
+        self.version, self.fallback, self.whole_s = version, fallback, self.host.true_s
         return True
 
     def last_words(self) -> str:
@@ -61,9 +73,9 @@ class Client:
 
     def committed(self, step: int, saving: Saving) -> None:
         network, self.saving = self.host.network, saving
-        self.waiting, self.returned_s = False, network.now
+        self.waiting, self.returned_s = False, self.host.true_s
         if self._later:
-            self.call_at(network.now + network.late_s(), self._later)
+            self.call_at(self.returned_s + network.late_s(), self._later)
 
     def failed(self, reason: str, *_: object, **__: object) -> None:
         self.waiting, self.failure, self.returned_s = False, reason, self.host.network.now
@@ -76,6 +88,71 @@ class Client:
 
     def silent_s(self) -> float:
         return 0.0
+
+
+class PacketClient(Client):
+    """Its calls reach its agent as packets, as a real client's do, so the C may run them."""
+
+    host: BusyHost
+
+    def __init__(self, host: BusyHost, membership: Membership, *rest: Any) -> None:
+        super().__init__(host, membership, *rest)
+        ranks = sum(len(member.ranks) for member in membership.members)
+        self._counts, memory = np.empty((len(self.ranks), 2 * ranks), np.int64), SharedMemory()
+        memory.segments = {BUFFERS: _memory(), COUNTS: self._counts.view(np.uint8).ravel().data}
+        self.link = Link(len(host.listeners), memory, _raise)
+        host.listeners.append((len(self.ranks), self._hear))
+
+    def _call(self, calls: Calls) -> None:
+        first, buffers = calls[0], []
+        if first.collective in ("dispatch", "combine"):
+            self.host.run(self._hand_over, calls)
+            return
+        for place, call in enumerate(calls):
+            spans = [ipc.Span(BUFFERS, 0, len(call.data)), ipc.Span(BUFFERS, 0, len(call.out))]
+            if call.counts is not None:
+                self._counts[place], size = call.counts, call.counts.nbytes
+                spans.append(ipc.Span(COUNTS, place * size, size))
+            buffers.append(ipc.Buffers(*spans))
+        call = ipc.Call(first.collective, first.dtype, first.op, buffers, first.label, first.leads)
+        self.host.run(self._read, msgspec.msgpack.encode(call))
+
+    def _read(self, packet: bytes) -> None:
+        self.host.pay_for(len(self.ranks))
+        link, short = self.link, self.host.node.site.short
+        if link.is_leased and self.host.offer("short_call", link.descriptor, packet, len(packet)):
+            return
+        if not (link.is_leased and short.offer_call(link.descriptor, packet)):
+            self._group.settle()
+            self._group.call(self, link.replay(packet))
+
+    def _hand_over(self, calls: Calls) -> None:
+        self._group.settle()
+        self._group.call(self, self.link.numbered(calls))
+
+    def _hear(self, packet: bytes) -> None:
+        match _decode(packet):
+            case ipc.Held(step, version, fallback):
+                super().held(step, version, fallback)
+            case ipc.Committed(step, packable_bytes, saved_bytes):
+                self.host.leased_steps += 1
+                super().committed(step, Saving(packable_bytes, saved_bytes))
+
+    def held(self, step: int, version: str, fallback: bool) -> bool:
+        self.host.pay_for(len(self.ranks))
+        return super().held(step, version, fallback)
+
+    def decided(self, step: int) -> bool:
+        self.host.pay_for(len(self.ranks))
+        return True
+
+    def committed(self, step: int, saving: Saving) -> None:
+        self.host.pay_for(len(self.ranks))
+        super().committed(step, saving)
+
+
+def _raise(error: Exception) -> None:
+    raise error
 
 
 class Group:
@@ -93,9 +170,8 @@ class Group:
         ranks = [tuple(ids[first:end]) for first, end in spans]
         members = (Member(h.name, h.incarnation, r) for h, r in zip(own, ranks, strict=True))
         membership = Membership(JOB, name, 0, tuple(members))
-        self.clients = [
-            Client(h, membership, r, timeout_s) for h, r in zip(own, ranks, strict=True)
-        ]
+        make = PacketClient if isinstance(own[0], BusyHost) else Client
+        self.clients = [make(h, membership, r, timeout_s) for h, r in zip(own, ranks, strict=True)]
         self._number = 0
 
     def call(self, steps: Iterable[Calls], called_s: np.ndarray) -> None:
@@ -108,13 +184,12 @@ class Group:
 
 
 @cache
-def _memory(size_bits: int) -> memoryview:
-    return memoryview(mmap.mmap(-1, 1 << size_bits, mmap.MAP_PRIVATE))
+def _memory() -> memoryview:
+    return memoryview(mmap.mmap(-1, MOST_BYTES, mmap.MAP_PRIVATE | MAP_NORESERVE))
 
 
 def untouched(data_bytes: int, out_bytes: int) -> tuple[memoryview, memoryview]:
-    memory = _memory(int(max(data_bytes, out_bytes)).bit_length())
-    return memory[:data_bytes].toreadonly(), memory[:out_bytes]
+    return _memory()[:data_bytes].toreadonly(), _memory()[:out_bytes]
 
 
 def counted(matrix: np.ndarray, dtype: str = "uint8") -> Calls:

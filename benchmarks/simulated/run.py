@@ -59,6 +59,7 @@ class Step(StepResult, kw_only=True, omit_defaults=False):
     busiest_s: dict[str, float] = msgspec.field(default_factory=dict)  # by host
     usual_busy_s: float = 0.0  # the median of the job's hosts
     longest_callback_s: float = 0.0
+    leased_calls: int = 0  # by host and group: those that the C began and ended
 
 
 def simulate(scene: Scene, on_step: Callable[[Step, Simulation], object] | None = None) -> Result:
@@ -160,9 +161,10 @@ class Simulation:
             "busiest_s": {host.name: host.busy_s for host in busiest},
             "usual_busy_s": median(hosts[index].busy_s for index in self._scene.calls.hosts),
             "longest_callback_s": max(host.longest_s for host in hosts),
+            "leased_calls": sum(host.leased_steps for host in hosts),
         }
         for host in hosts:
-            host.busy_s = host.longest_s = 0.0
+            host.busy_s = host.longest_s = host.leased_steps = 0
         return times
 
     def _calls(self, step: int) -> Mapping[str, Workload | Routed]:

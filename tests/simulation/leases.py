@@ -1,21 +1,26 @@
 """Histories of many short steps, whose clients send packets, so that the C runs most of them.
 
-Python takes each group back at random moments, beside those that faults bring about.
+Python takes each group back at random moments, beside those that faults bring about. With
+`--hashed` the steps are paced, and some groups are taken for too large for the shortcut.
 """
 
 from __future__ import annotations
 
 import ctypes
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
 from dataclasses import replace
 from functools import lru_cache, partial
 from random import Random
+from unittest.mock import patch
 
 import msgspec
 import numpy as np
 
 from tests.graphs import random_workload
 from tests.simulation import history
+from tests.simulation.hashing import HashedHost
 from tests.simulation.job import Client, Controller, Job, StepData, Version, require
 from tests.simulation.network import Host, Network
 from timeweave.agent import ipc
@@ -26,9 +31,12 @@ from timeweave.model.topology import Link as Cable
 from timeweave.model.topology import Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan, plan_fallback
+from timeweave.protocol.agree import limits
 from timeweave.protocol.calls import RankCall
+from timeweave.protocol.exchange import compiled
 from timeweave.protocol.short.host import Outside
 from timeweave.pump.library import address_of
+from timeweave.pump.limits import LIMITS
 from timeweave.pump.pump import Begun, Pump
 from timeweave.pump.tables import LANE_BYTES
 
@@ -99,8 +107,24 @@ class LeasingHost(Host):
             self.node.site.short.take_all_back()
 
     def _remove(self, remove, group: int) -> None:
-        self.taken_back[self.node.site.short.leases[group][0].stage] += 1
+        self.taken_back[self.node.site.short.leases[group].lease.stage] += 1
         remove(group)
+
+
+class HashedLeasingHost(LeasingHost, HashedHost):
+    pass
+
+
+@contextmanager
+def in_miniature(is_wide: bool, early_bytes: int = 32 << 20) -> Iterator[None]:
+    """Steps of a few kilobytes wait for the go-ahead, and a few hosts may count as many."""
+    hosts = dict.fromkeys(("SHORTCUT_HOSTS", "COPYING_HOSTS"), 1 if is_wide else 64)
+    room_bytes, LIMITS.early_room_bytes = LIMITS.early_room_bytes, early_bytes
+    try:
+        with patch.object(compiled, "UNCONFIRMED_BYTES", 1500), patch.multiple(limits, **hosts):
+            yield
+    finally:
+        LIMITS.early_room_bytes = room_bytes
 
 
 class PacketClient(Client):
@@ -180,24 +204,42 @@ def on_switches(
     return Workload(topology, collective, tuple(range(len(ranks))), ranks, BLOCK_BYTES * sum(ranks))
 
 
+def under_spines(collective: str, ranks: tuple[int, ...]) -> Workload:
+    """Hosts take turns between two leaves, and switches hash. The last cable is a trunk."""
+    servers = tuple(Server(f"h{number}", count) for number, count in enumerate(ranks))
+    cables = [Cable(server.name, f"leaf{i % 2}", 0.2, 5) for i, server in enumerate(servers)]
+    cables += [Cable(f"leaf{i}", f"spine{j}", 0.4, 5) for i in range(2) for j in range(2)]
+    switches = tuple(map(Switch, ("leaf0", "leaf1", "spine0", "spine1")))
+    topology = Topology(servers, tuple(cables), switches, routing="ecmp")
+    return Workload(topology, collective, tuple(range(len(ranks))), ranks, BLOCK_BYTES * sum(ranks))
+
+
 @lru_cache(4)
-def versions(number: int) -> list[Version]:
+def versions(number: int, hashed: bool = False) -> list[Version]:
     """Every fourth workload is on a random graph, where relays may keep all steps in Python."""
     random = Random(number)
     ranks = tuple(random.choice([1, 1, 2]) for _ in range(random.choice([2, 3, 4, 5, 7])))
     workload = on_switches(COLLECTIVES[number % 3], ranks, random.choice([1, 2]))
-    if number % 4 == 3:
+    if hashed:
+        workload = under_spines(workload.collective, ranks)
+    elif number % 4 == 3:
         workload = random_workload(number, max_hosts=7, block_bytes=BLOCK_BYTES)
     fallback = plan_fallback(replace(workload, rule=None))[0]
     return [Version(plan(workload)[0], "best"), Version(fallback, "fallback")]
 
 
-def run_history(seed: int, tally: Counter | None = None, **_: object) -> str:
+def run_history(seed: int, tally: Counter | None = None, hashed: bool = False, **_: object) -> str:
     """How it ended. `tally` counts the clients' leased steps, and the take-backs by stage."""
+    small = in_miniature(seed % 3 == 1, 3000 if seed % 5 < 2 else 32 << 20)
+    with small if hashed else nullcontext():
+        return _run_history(seed, tally, hashed)
+
+
+def _run_history(seed: int, tally: Counter | None, hashed: bool) -> str:
     random = Random(seed)
-    first, other = random.sample(versions(seed // history.SEEDS_A_WORKLOAD), 2)
-    workload = first.schedule.workload
-    network = Network(workload.topology, seed, Controller(first), LeasingHost)
+    first, other = random.sample(versions(seed // history.SEEDS_A_WORKLOAD, hashed), 2)
+    workload, host_type = first.schedule.workload, HashedLeasingHost if hashed else LeasingHost
+    network = Network(workload.topology, seed, Controller(first), host_type)
     ranks, rng = sum(workload.ranks), np.random.default_rng(seed)
     sizes = random.sample([0, 1, 61, BLOCK_BYTES // 4], random.choice([1, 1, 2]))
     counted = random.choice([0, 0.8, 1]) * (workload.collective == "all-to-all")

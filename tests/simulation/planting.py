@@ -17,7 +17,7 @@ def rebuilt(library, name, right, wrong):
         text = (sources / name).read_text()
         assert text.count(right) == 1
         (sources / name).write_text(text.replace(right, wrong))
-        flags = "-std=gnu11", "-shared", "-fPIC", "-pthread", f"-I{original}"
+        flags = "-std=gnu11", "-shared", "-fPIC", "-fvisibility=hidden", "-pthread", f"-I{original}"
         command = compiler, *flags, "-o", f"{folder}/planted.so", *sources.glob("*.c"), "-lm"
         subprocess.run(command, check=True)
         return library.load(Path(folder, "planted.so"))

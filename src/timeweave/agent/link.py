@@ -72,3 +72,9 @@ class Link:
     @staticmethod
     def commit_forms() -> tuple[Gapped, Gapped]:
         return _gapped(ipc.Decided(0), "step"), _gapped(ipc.Committed(0), "step")
+
+    @staticmethod
+    def saving_forms() -> list[Gapped]:
+        fields = dict.fromkeys(ipc.Committed.__struct_fields__)
+        *heads, _ = _encode(replace(ipc.Committed(0), **fields)).split(b"\xc0")
+        return [(head, b"") for head in heads]

@@ -165,6 +165,9 @@ class Advice(msgspec.Struct, array_like=True, tag=17):
     alert_s: Seconds = 0.0  # in a quiet round, how often hosts must look for trouble by themselves
     divides: bool = False  # links are shared with another job, so a slowed step keeps no backlog
     hurry: bool = False  # a quiet round has been cut short, so all report now
+    is_contested: bool = (
+        False  # jobs or priorities share its links, so every paced step needs advice
+    )
 
 
 class Gathered(msgspec.Struct, array_like=True, tag=40):

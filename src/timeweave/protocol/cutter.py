@@ -21,6 +21,8 @@ TINY_FRAME_BYTES = 64  # the least that a small relay buffer can force
 # At a link's `max_gbps`, so that hundreds of groups can each send a frame in `LONGEST_GAP_S`.
 CAPPED_FRAME_S, MIN_CAPPED_FRAME_BYTES = 0.03, 4 << 10
 MIN_BOND_FRAME_BYTES = 8 << 10  # it matters only on cables of under 130 Mb/s
+SPRAYED_FRAME_S, LEAST_SPRAYED_FRAMES = 40e-6, 8  # on the slowest link; and of a usual chunk
+MOST_SPRAYED_BYTES = 1 << 20  # of a frame, which should still fit a core's cache
 TREE_FRAME_S = 0.03  # the longest that a tree's frame may take, to halve their number
 EVEN_CREDIT = 0.15  # beside 1 by need, since counts and routes may change
 MAX_SUM_ROOM_BYTES = 256 << 20
@@ -171,6 +173,11 @@ class SliceCutter:
         )
         if not trees and schedule.last_end_ps < tuning.JITTER_S * PS_PER_S:
             frame_bytes = max(frame_bytes, tuning.SHORT_FRAME_BYTES)
+        if topology.routing == "ecmp" and not trees and len(used):
+            # Windows keep datagrams' queues short, and each frame costs the agent's own thread.
+            quick_bytes = topology.rate[used].min() * SPRAYED_FRAME_S
+            few_bytes = np.median(length) / LEAST_SPRAYED_FRAMES
+            frame_bytes = max(frame_bytes, min(quick_bytes, few_bytes, MOST_SPRAYED_BYTES))
         if topology.routing == "ecmp" and frame_bytes > tuning.BURST_BYTES:
             frame_bytes -= frame_bytes % tuning.BURST_BYTES
         long_ps = int((topology.latency_ps * long_links(topology))[used].max(initial=0))

@@ -28,9 +28,11 @@ from timeweave.protocol.agree.messages import (
     Absence,
     Founding,
     GroupMessage,
+    Orders,
     Status,
     Summons,
     Verdict,
+    Word,
 )
 from timeweave.protocol.agree.versions.slice_cache import Shelf
 from timeweave.protocol.calls import Roster
@@ -53,6 +55,8 @@ decode = msgspec.msgpack.Decoder(Message | Piece).decode
 _FOR_GROUPS = frozenset(get_args(GroupMessage))  # a large group's root asks this 600 times a step
 EARLY_GROUPS = 64  # whose members have spoken before this host, their root, has made them
 RELAYED_WAYS = 4096
+_COPIED = frozenset(get_args(Word | Status | Orders))  # which a wary group sends by several ways
+REMEMBERED_WORDS = 1024
 
 
 class Node:
@@ -73,6 +77,7 @@ class Node:
         self._early: TTLCache[int, dict[int, tuple[Status, float]]]  # by group, and by source
         self._early = TTLCache(EARLY_GROUPS, timing.PING_WAIT_S, world.now)
         self._retiring, self._assembly = "", Assembly()
+        self._words_s: dict[bytes, float] = {}  # when each came, so that its copies cost little
         self._unmade = Unmade(world.now)
         self.alarms = Alarms(site, self.groups)
         self._relayed: TTLCache[Way, None] = TTLCache(RELAYED_WAYS, timing.WARN_S, world.now)
@@ -206,6 +211,8 @@ class Node:
         """`arrived_s` is when the kernel got it, which is long ago if this process stalled."""
         if (short := self.site.short).leases and short.offer_datagram(data, arrived_s):
             return
+        if 0 <= arrived_s - self._words_s.get(data, -inf) < limits.COPY_S:
+            return
         if not (opened := datagrams.unseal(data, self.site.key)):
             return
         way, body = opened
@@ -213,13 +220,17 @@ class Node:
             self.site.pass_on(way, body)
             self._relayed[way] = None
         else:
-            self._on_body(body, arrived_s)
+            self._on_body(body, arrived_s, data)
 
-    def _on_body(self, body: bytes, arrived_s: float) -> None:
+    def _on_body(self, body: bytes, arrived_s: float, data: bytes = b"") -> None:
         try:
             message = decode(body)
         except (msgspec.DecodeError, RecursionError, UnicodeError):
             return  # from an agent of another release
+        if data and type(message) in _COPIED:
+            if len(self._words_s) >= REMEMBERED_WORDS:
+                self._words_s.clear()
+            self._words_s[data] = arrived_s
         if type(message) is not Piece:
             self._on_message(message, arrived_s)
         elif whole := self._assembly.add(message):

@@ -96,6 +96,9 @@ class Link(Protocol):
     def commit_forms(self) -> tuple[Gapped, Gapped]:
         """For `decided` and `committed`. These, like the last, have their gap at the step."""
 
+    def saving_forms(self) -> list[Gapped]:
+        """The parts of `committed` with a `Saving`, each with a gap for one of its numbers."""
+
 
 class Client(Protocol):
     """A process that holds some of this host's ranks in one group. It may have a `link`."""

@@ -20,6 +20,7 @@ from timeweave.protocol.agree.commit.root import Phase, Root
 from timeweave.protocol.agree.context import Context, Services
 from timeweave.protocol.agree.messages import (
     Absence,
+    Called,
     Confirmation,
     Counts,
     Farewell,
@@ -92,6 +93,7 @@ class Group:
         }
         if self.root:
             self._handlers |= {Status: self.root.on_status, Farewell: self.root.on_farewell}
+            self._handlers[Called] = self.root.on_called
         else:
             self._handlers |= {Orders: member.on_orders, RootGone: lambda *_: member.host_gone(0)}
 

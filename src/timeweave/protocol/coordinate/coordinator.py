@@ -468,6 +468,7 @@ class Coordinator:
             paces["deal"] = Deal.AS_IT_IS
         hosts, dealing = int(advised.sum()), bool((paces["deal"] == Deal.BY_USE).any())
         advice = self._common_advice(hosts, dealing, now)
+        advice.is_contested = self._is_contested
         advice.divides = bool(self._ratings) and traffic.is_contested(now - tuning.SILENT_S, "job")
         may_rest = hosts >= tuning.QUIET_HOSTS and not links.is_restless
         if self._ratings:

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 from timeweave.protocol import tuning
+from timeweave.protocol.exchange import compiled
 from timeweave.protocol.exchange.library import native as exchange_functions
 from timeweave.protocol.liveness.timers import Clock, Timer
 from timeweave.protocol.short import library
@@ -34,6 +35,7 @@ class Outside(NamedTuple):
 class Entry(NamedTuple):
     lease: Any  # of short.h
     take_back: Callable[[], None]
+    renew: Callable[[], None]  # the same, and then another lease if it can
     log_waits: Callable[[], None]  # enters its latest steps in the host's log of attendance
 
 
@@ -46,15 +48,15 @@ class ShortSteps:
 
     def connect(self, outside: Outside) -> None:
         self.outside, self.native = outside, library.native
-        self._timer = Timer(Clock(self._world), self._watch)
-        names = "start", "stop", "events", "program", "program_free"
+        self._timer = Timer(Clock(self._world), self.watch)
+        names = library.PUMP_FUNCTIONS.split()
         functions = [*outside[:3], *(getattr(pump_functions, f"pump_{name}") for name in names)]
         functions += exchange_functions.check_counts, exchange_functions.all_to_all
         self.c = library.Host(
             *map(library.address_of_function, functions),
             self._world.pump.address,
             *(self._key, _BUCKETS_S, len(self._key), len(STEP_BUCKETS_S), tuning.SAMPLED_STEPS),
-            SAMPLE_GAP_S,
+            *(compiled.UNCONFIRMED_BYTES, SAMPLE_GAP_S),
         )
         self.address = ctypes.addressof(self.c)
         self._world.pump.collect = self._collect
@@ -114,14 +116,14 @@ class ShortSteps:
         if c.active_s != self._active_s and self.outside:
             self._active_s = c.active_s
             self.outside.wake()
-        self._watch()
+        self.watch()
 
-    def _watch(self) -> None:
+    def watch(self) -> None:
         due_s = self.native.short_watch(self.address)
         if due_s < self._timer.due_s:
             self._timer.set(max(due_s - self._world.now(), 0))
         if self.c.is_wanted:
             self.c.is_wanted = False
-            for lease, take_back, _ in list(self.leases.values()):
+            for lease, _, renew, _ in list(self.leases.values()):
                 if lease.is_wanted:
-                    take_back()
+                    renew()

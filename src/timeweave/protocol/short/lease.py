@@ -13,8 +13,9 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from timeweave.protocol.agree import limits
-from timeweave.protocol.agree.messages import Confirmation, Vote
+from timeweave.protocol.agree.messages import Awaited, Called, Confirmation, Vote, Word
 from timeweave.protocol.calls import Roster
+from timeweave.protocol.liveness.timing import WARY_S
 from timeweave.protocol.short import library
 from timeweave.protocol.short.host import ShortSteps
 from timeweave.protocol.short.shapes import Shape
@@ -37,10 +38,12 @@ class Terms(NamedTuple):
     leads: bool  # that step is not its call's first
     votes_to: Sequence[Lane]
     confirmations_to: Sequence[Lane]
-    running_s: float  # these four as in short.h
-    held_s: float
-    spent_s: float
+    ways: Sequence[Sequence[Lane]]  # to the root, or from it to each host; the usual one first
+    trips_s: float  # two round trips
+    spent_s: float  # these four as in short.h
     queues: bool
+    orders: int
+    wary_s: float
 
 
 class Finished(NamedTuple):
@@ -64,6 +67,7 @@ class Lease:
         own, hosts = roster.ranks(roster.me), len(roster.hosts)
         c = self.c = library.Lease(hosts, witnesses, len(own), own.start, roster.size)
         c.decided, c.committed = map(library.form, self.links[0].commit_forms())
+        c.saving[:] = list(map(library.form, self.links[0].saving_forms()))
         self._queues = np.empty((len(links), library.QUEUE_BYTES), np.uint8)
         c.callers, c.caller_count = (library.Caller * len(links))(), len(links)
         ids = roster.membership.members[roster.me].ranks
@@ -75,36 +79,61 @@ class Lease:
             caller.ranks = places.tobytes()
         self.counts = np.empty((len(own), 2 * roster.size), np.int64)
         c.counts = address_of(self.counts)
-        self._logs = np.empty((library.KEPT_STEPS, library.MAX_SENDS), LOGGED)
-        self._lengths = np.empty(self._logs.shape, np.int32)
-        for place, step in enumerate(c.steps):
-            step.votes = (library.Vote * hosts)()
-            step.log, step.lengths = self._logs[place].ctypes.data, self._lengths[place].ctypes.data
+        for step in c.steps:
+            step.said, step.votes = (ctypes.c_uint8 * hosts)(), (library.Vote * hosts)()
+        for sample in () if roster.me else c.samples:
+            sample.called_s = (ctypes.c_double * hosts)()
+        c.answered_s, c.each_by = (ctypes.c_double * hosts)(), (library.Targets * hosts)()
+        c.wary_for_s = WARY_S * (hosts <= limits.COPYING_HOSTS)
+        c.most_away_s, c.age_s = limits.NOTED_AWAY_S, limits.LEASE_S / 2
+        self._make_room(1)
         self.shapes: list[Shape] = []
         self._views: list[memoryview] = []  # which the C may write to
-        self.first = 0  # the step with which it began
+
+    def _make_room(self, sends: int) -> None:
+        self._logs = np.empty((library.KEPT_STEPS, sends), LOGGED)
+        self._lengths, self.c.most_sends = np.empty(self._logs.shape, np.int32), sends
+        for place, step in enumerate(self.c.steps):
+            step.log, step.lengths = self._logs[place].ctypes.data, self._lengths[place].ctypes.data
+
+    def _targets(self, lanes: Sequence[Lane]) -> Any:
+        assert self._host.outside
+        return library.Targets(self._host.outside.targets(lanes), len(lanes))
+
+    def _set_ways(self, terms: Terms) -> None:
+        c, targets, firsts = self.c, self._targets, [ways[0] for ways in terms.ways]
+        c.votes_to, c.confirmations_to = targets(terms.votes_to), targets(terms.confirmations_to)
+        if self._roster.me:
+            c.root_by, c.spares_by = targets(firsts), targets(terms.ways[0][1:])
+            return
+        c.members, c.confirmers = targets(firsts), targets(firsts[: c.witnesses - 1])
+        for position, ways in enumerate(terms.ways, 1):
+            c.each_by[position] = targets(ways[1:] or ways)
 
     def fill(self, terms: Terms, shapes: Iterable[Shape]) -> None:
         """Raises OSError if the world cannot send that way."""
-        c, vote, outside = self.c, terms.vote, self._host.outside
-        assert outside
-        ways = terms.votes_to, terms.confirmations_to
-        targets = (library.Targets(outside.targets(lanes), len(lanes)) for lanes in ways)
-        c.votes_to, c.confirmations_to = targets
+        c, vote = self.c, terms.vote
+        self._set_ways(terms)
         c.vote = library.Vote(vote.group, vote.source, table_ready=vote.table_ready)
-        c.vote.shared, c.vote.can_reform, c.vote.wary = True, vote.can_reform, vote.wary
-        self.shapes, self.first = list(shapes), vote.step
+        c.vote.shared, c.vote.can_reform, c.vote.wary = vote.shared, vote.can_reform, vote.wary
+        self.shapes, c.first = list(shapes), vote.step
         c.shapes = array("L", [ctypes.addressof(shape.c) for shape in self.shapes]).tobytes()
-        c.shape_count, c.running_s, c.held_s = len(self.shapes), terms.running_s, terms.held_s
-        c.most_away_s, c.spent_s, c.queues = limits.NOTED_AWAY_S, terms.spent_s, terms.queues
+        if (sends := max(shape.most_sends for shape in self.shapes)) > c.most_sends:
+            self._make_room(sends)
+        c.shape_count, c.patience_s = len(self.shapes), limits.LEASED_STEP_S + terms.trips_s
+        c.repeat_s = limits.REPEAT_S + limits.REPEAT_HOST_S * c.hosts + terms.trips_s
+        c.spent_s, c.queues, c.excused_s = terms.spent_s, terms.queues, -1
+        c.orders, c.wary_s, c.renew_s = terms.orders, terms.wary_s, inf
         for index, link in enumerate(self.links):
             caller, table = c.callers[index], array("Q")
             for number, view in link.used_segments().items():
                 table.extend((number, address_of(view), len(view)))
                 self._views.append(view)
             caller.segments, caller.segment_count = table.tobytes(), len(table) // 3
-            caller.queued_bytes = 0
-        c.number, c.stage, c.leads, c.due_s = vote.step, library.WAITING, terms.leads, inf
+            caller.queued_bytes, caller.away[:] = 0, (0, 0, 0)
+        c.number, c.stage, c.leads = vote.step, library.WAITING, terms.leads
+        c.due_s = c.again_s = inf
+        c.last_vote.step = 2**63
         c.run = c.tables = None
         c.call_began_s = c.is_wanted = c.has_lost_frames = 0
         c.gone = self.step(c.number).number = self.step(c.number + 1).number = -1
@@ -129,7 +158,7 @@ class Lease:
     def finished(self) -> list[Finished]:
         """The earliest first."""
         kept = ((step.number, place) for place, step in enumerate(self.c.steps) if step.committed_s)
-        return [self._finished(place) for number, place in sorted(kept) if number >= self.first]
+        return [self._finished(place) for number, place in sorted(kept) if number >= self.c.first]
 
     def samples(self, began_s: float) -> list[Sample]:
         """Since the last call. The step before the lease committed at `began_s`."""
@@ -150,21 +179,36 @@ class Lease:
         record = Record(*head, *times_s, step.resends, labels.label)
         frames = self._logs[place, :sends].tobytes(), self._lengths[place, :sends].copy()
         sent = Sent(step.sent_bytes, paths.fabric.topology, paths.paths, step.committed_s, *frames)
-        votes = {} if self._roster.me else self.votes(step.number)
+        votes = {} if self._roster.me else self._votes(step.number)
         return Finished(record, sent, votes, shape.c.planned_s, shape.ran.compiled.summary)
 
-    def votes(self, number: int) -> dict[int, tuple[Vote, float]]:
-        step = self.step(number)
-        votes = (step.votes[host] for host in self._hosts_in(step.voters * (step.number == number)))
-        return {vote.source: (_vote_of(vote), vote.arrived_s) for vote in votes}
+    def _votes(self, number: int) -> dict[int, tuple[Vote, float]]:
+        return {it.source: (_vote_of(it), it.arrived_s) for it in self._said(number, library.VOTE)}
 
-    def confirmations(self) -> list[Confirmation]:
-        step = self.step(number := self.c.number)
-        hosts = self._hosts_in(step.confirmers * (step.number == number))
-        return [Confirmation(self._roster.id, host, number) for host in hosts]
+    def _said(self, number: int, kind: int) -> list[Any]:
+        step, hosts = self.step(number), self.c.hosts
+        said = step.said[:hosts] if step.number == number and step.counts[kind] else ()
+        return [step.votes[host] for host, bits in enumerate(said) if bits >> kind & 1]
 
-    def _hosts_in(self, bits: int) -> Iterator[int]:
-        return (host for host in range(bits.bit_length()) if bits >> host & 1)
+    def own_vote(self) -> tuple[Vote | None, float]:
+        """For the open step, with when it was cast."""
+        own = self.c.last_vote
+        return (_vote_of(own), own.arrived_s) if self.c.stage >= library.HELD else (None, 0.0)
+
+    def words(self) -> list[tuple[Word, float]]:
+        """Other hosts', of the open step and the next, with when each came."""
+        group, now, found = self._roster.id, self.c.number, list[tuple[Word, float]]()
+        for number in now, now + 1:
+            for it in self._said(number, library.CALLED):
+                head = group, it.source, number, it.tag, it.balance, it.size
+                awaits = Awaited.GO_AHEAD if self.step(number).is_awaited else Awaited.NOTHING
+                found.append((Called(*head, awaits, asks=False), it.arrived_s))
+            found += self._votes(number).values()
+        step = self.step(now)
+        for host, bits in enumerate(step.said[: self.c.hosts] if step.number == now else ()):
+            if bits >> library.CONFIRMATION & 1:
+                found.append((Confirmation(group, host, now), 0.0))
+        return [(word, at_s) for word, at_s in found if word.source != self._roster.me]
 
     def packets(self) -> Iterator[tuple[float, int, int, bytes]]:
         """Each open call's: when it counts from, its place in its queue, and its caller's index."""

@@ -7,10 +7,12 @@ from ctypes import c_char_p, c_double, c_int, c_int64, c_uint64, c_void_p
 from pathlib import Path
 from typing import Any
 
-MAX_RANKS, MAX_SENDS, KEPT_STEPS, BUCKETS = 64, 256, 16, 32
-TIMED_STEPS, MAX_HOSTS = 16, 64
+from timeweave.pump.library import Progress
+
+MAX_RANKS, KEPT_STEPS, TIMED_STEPS, BUCKETS = 64, 16, 16, 32
 MAX_EVENTS, EVENT_BYTES, QUEUE_BYTES, MESSAGE_BYTES = 256, 40, 8192, 512
 WAITING, RUNNING, HELD, CONFIRMED = range(4)
+VOTE, CONFIRMATION, CALLED, WORDS = range(4)
 
 
 def _structure(name: str, *runs: tuple[str, Any]) -> Any:
@@ -25,7 +27,7 @@ Vote = _structure(
     ("group source step tag balance table_ready waited_us last_rank", c_uint64),
     ("shared can_reform wary", c_uint64),
     ("arrival", c_uint64 * 5),
-    ("size", c_uint64),
+    ("size awaits asks", c_uint64),
     ("arrived_s", c_double),
 )
 Recipe = _structure(
@@ -40,6 +42,7 @@ Totals = _structure(
     ("steps sent_bytes resends load_bytes", c_int64),
     ("buckets", c_int64 * BUCKETS),
     ("took_s", c_double),
+    ("packed", Progress),
 )
 Shape = _structure(
     "Shape",
@@ -48,9 +51,10 @@ Shape = _structure(
     ("unit leads", c_int64),
     ("least_bytes most_bytes", c_int64 * 2),
     ("net", c_void_p),
-    ("start", c_char_p),
-    ("lazy_flags", c_int64),
-    ("planned_s", c_double),
+    ("start route", c_char_p),
+    ("lead speed ratio", c_double),
+    ("size is_paced announces lazy_flags", c_int64),
+    ("planned_s usual_s", c_double),
     ("recipe", ctypes.POINTER(Recipe)),
     ("program", c_void_p),
     ("skips", c_char_p),
@@ -62,8 +66,12 @@ Step = _structure(
     "Step",
     ("number shape", c_int64),
     ("first_called_s called_s held_s committed_s", c_double),
-    ("last_rank size load_bytes sent_bytes resends sends", c_int64),
-    ("balance voters confirmers", c_uint64),
+    ("size load_bytes sent_bytes resends sends", c_int64),
+    ("balance", c_uint64),
+    ("go_s", c_double),
+    ("is_awaited is_released", c_int64),
+    ("counts", c_int64 * WORDS),
+    ("said", ctypes.POINTER(ctypes.c_uint8)),
     ("votes", ctypes.POINTER(Vote)),
     ("log lengths", c_void_p),
 )
@@ -74,28 +82,35 @@ Caller = _structure(
     ("segment_count queued_bytes", c_int64),
     ("queue", c_void_p),
     ("waited_s", c_double),
+    ("away", c_uint64 * 3),
 )
 Targets = _structure("Targets", ("packed", c_char_p), ("count", c_int64))
 Timed = _structure(
     "Timed",
     ("shape", c_int64),
     ("previous_s committed_s", c_double),
-    ("called_s", c_double * MAX_HOSTS),
+    ("called_s", ctypes.POINTER(c_double)),
 )
 Lease = _structure(
     "Lease",
     ("hosts witnesses ranks first_rank all_ranks", c_int64),
     ("vote", Vote),
-    ("votes_to confirmations_to", Targets),
+    ("votes_to confirmations_to root_by spares_by members confirmers", Targets),
+    ("each_by", ctypes.POINTER(Targets)),
     ("decided committed", Form),
+    ("saving", Form * 3),
     ("callers", ctypes.POINTER(Caller)),
     ("shapes", c_char_p),
-    ("caller_count shape_count", c_int64),
-    ("running_s held_s most_away_s", c_double),
+    ("caller_count shape_count most_sends", c_int64),
+    ("patience_s repeat_s wary_for_s lent_s renew_s age_s most_away_s excused_s", c_double),
     ("queues", c_int64),
     ("counts", c_void_p),
-    ("number stage", c_int64),
-    ("due_s returned_s spent_s", c_double),
+    ("first number stage", c_int64),
+    ("orders", c_uint64),
+    ("wary_s moved_s", c_double),
+    ("answered_s", ctypes.POINTER(c_double)),
+    ("last_vote", Vote),
+    ("again_s gap_s due_s returned_s spent_s", c_double),
     ("leads", c_int64),
     ("call_began_s", c_double),
     ("run", c_void_p),
@@ -106,12 +121,13 @@ Lease = _structure(
     ("sample_count", c_int64),
     ("samples", Timed * TIMED_STEPS),
 )
+PUMP_FUNCTIONS = "start stop pace progress unanswered resend events program program_free"
 Host = _structure(
     "Host",
-    ("now tell post start stop events program program_free check_counts all_to_all", c_void_p),
-    ("pump", c_void_p),
+    (f"now tell post {PUMP_FUNCTIONS}", c_void_p),
+    ("check_counts all_to_all pump", c_void_p),
     ("key buckets_s", c_char_p),
-    ("key_bytes bucket_count sampled_steps", c_int64),
+    ("key_bytes bucket_count sampled_steps unconfirmed_bytes", c_int64),
     ("sample_gap_s", c_double),
     ("leases", c_char_p),
     ("lease_count is_wanted open_steps", c_int64),
@@ -125,6 +141,7 @@ def load(path: Path) -> ctypes.CDLL:
     library = ctypes.CDLL(str(path))
     library.short_call.argtypes = c_void_p, c_int, c_char_p, c_int
     library.short_hear.argtypes = c_void_p, c_char_p, c_int, c_double
+    library.short_collect.argtypes = (c_void_p,)
     library.short_events.argtypes = c_void_p, c_void_p, c_int
     library.short_is_sealed.argtypes = c_void_p, c_char_p, c_int
     library.short_watch.argtypes, library.short_watch.restype = (c_void_p,), c_double

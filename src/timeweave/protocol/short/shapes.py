@@ -10,13 +10,18 @@ import numpy as np
 from cachetools import FIFOCache
 
 from timeweave.protocol import tuning
+from timeweave.protocol.agree import limits
+from timeweave.protocol.agree.messages import Table
 from timeweave.protocol.calls import HostCall, count_weights, plan_size
 from timeweave.protocol.exchange.all_to_all import layout_for
+from timeweave.protocol.exchange.compiled import Compiled
+from timeweave.protocol.exchange.direct import origin
 from timeweave.protocol.exchange.step import Repeatable
 from timeweave.protocol.loop import Loop
 from timeweave.protocol.short import library
 from timeweave.protocol.world import CallForm, Gapped
 from timeweave.pump.library import address_of
+from timeweave.pump.pump import Route
 from timeweave.pump.tables import Flags
 
 MAX_SHAPES, MAX_SEEN = 32, 256
@@ -40,12 +45,16 @@ class Shape:
     def __init__(
         self, call: HostCall, form: CallForm, ran: Repeatable, labels: Labels, numbers: np.ndarray
     ) -> None:
-        self.ran, self.labels = ran, labels
+        self.ran, self.labels, self._numbers = ran, labels, numbers
         compiled, program = ran.compiled, ran.compiled.program
         c = self.c = library.Shape(library.form(form.gapped), library.form(labels.held), labels.tag)
         c.unit, c.leads, c.planned_s = form.unit, call.leads, compiled.planned_s
-        c.net, c.start = ran.sender.paths.net.address, ran.start
+        c.net, c.start, c.usual_s = ran.sender.paths.net.address, ran.start, compiled.planned_s
+        (c.lead, c.speed), c.ratio = ran.pace, 1.0
         c.lazy_flags = Flags.LAZY if compiled.short else 0
+        c.announces = c.is_paced = is_paced(compiled)
+        self.most_sends = len(program.sends)
+        self.take(ran.route)
         if call.counts is None:
             c.least_bytes = c.most_bytes = len(call.data[0]), len(call.out[0])
             c.program, c.rows = program.address, address_of(program.rows)
@@ -61,25 +70,58 @@ class Shape:
         given = layout, roster.packed_firsts, count_weights(roster.size)
         edges = part.sends.packed, part.receives.packed
         recipe = library.Recipe(*given, *edges, rows, segments, address_of(numbers), len(numbers))
-        c.recipe, self._numbers = ctypes.pointer(recipe), numbers
+        c.recipe, self.most_sends = ctypes.pointer(recipe), min(rows, limits.LEASED_SENDS)
+        # Another host's part may be paced, unless the version is only for short calls.
+        is_wide = len(roster.hosts) > limits.SHORTCUT_HOSTS
+        c.announces |= is_wide or origin(compiled.summary.version) == compiled.summary.version
+        c.size = call.size * c.is_paced
 
-    def has_its_route(self, loop: Loop) -> bool:
-        """Whether Python would still send its frames the same way."""
-        ran = self.ran
-        if loop.sender(ran.compiled.summary.wiring) is not ran.sender:
+    def take(self, route: Route) -> None:
+        self.route, self.c.route = route, route.packed
+        note_paths(self._numbers, self.ran.compiled, route)
+
+    def present_route(self) -> Route:
+        """As Python would now send its frames. Datagrams leave slow links by themselves."""
+        ran, slow = self.ran, self.ran.sender.shunned
+        if self.c.is_paced:
+            slow = {link: left for link, left in slow.items() if not left}
+        return ran.flow.route(ran.compiled.dealer, slow)
+
+    def renew_pace(self, step: int) -> bool:
+        """False if its steps now need Python."""
+        compiled, sender, flow, *_ = ran = self.ran
+        if sender.is_contested or sender.precedence.is_outranked(flow):
             return False
-        return ran.flow.route(ran.compiled.dealer, ran.sender.shunned) is ran.route
+        if flow.packing.begin(step, compiled.could_pack) != ran.packs:
+            return False
+        planned = compiled.speed, compiled.lead, compiled.work_bytes
+        self.c.lead, speed = flow.opening(*planned, ran.rivals, sprays=True)
+        self.c.speed = max(speed, 1 / (tuning.LONGEST_PACE_RATIO * compiled.planned_s))
+        self.c.ratio = flow.packing.ratios.sent
+        return True
+
+
+def is_paced(compiled: Compiled) -> bool:
+    return not (compiled.brief or compiled.short)
+
+
+def note_paths(numbers: np.ndarray, compiled: Compiled, route: Route) -> None:
+    if len(numbers):
+        is_planned = compiled.planned_paths >= 0
+        numbers[compiled.planned_paths[is_planned]] = route.paths[is_planned]
 
 
 class Shapes:
-    """One group's. A call becomes a shape when it is made for the second time."""
+    """One group's. A call becomes a shape when it is made for the second time, or is paced."""
 
     def __init__(self) -> None:
         self.known: FIFOCache[Hashable, Shape] = FIFOCache(MAX_SHAPES)
         self._seen: FIFOCache[Hashable, None] = FIFOCache(MAX_SEEN)
         self._numbers: dict[str, np.ndarray] = {}  # by version, as a Recipe has them
 
-    def learn(self, call: HostCall, form: CallForm, ran: Repeatable, labels: Labels) -> None:
+    def learn(
+        self, call: HostCall, form: CallForm, ran: Repeatable, labels: Labels, took_s: float
+    ) -> None:
         compiled, numbers = ran.compiled, np.zeros(0, np.int32)
         key: Hashable = form.gapped, call.signature, *call.skips_own_block
         if call.counts is not None:
@@ -87,18 +129,43 @@ class Shapes:
             paths = len(compiled.dealer.choices.part.sends.paths)
             unknown = np.full(max(paths, 1), -1, np.int32)
             numbers = self._numbers.setdefault(compiled.summary.version, unknown)
-            is_planned = compiled.planned_paths >= 0
-            numbers[compiled.planned_paths[is_planned]] = ran.route.paths[is_planned]
-        if key in self._seen and key not in self.known:
+            note_paths(numbers, compiled, ran.route)
+        if is_paced(compiled) and took_s > 2 * limits.LEASED_PACED_S:
+            self.known.pop(key, None)
+        elif is_paced(compiled):
+            shape = self.known[key] = Shape(call, form, ran, labels, numbers)
+            shape.c.usual_s = 2 * min(max(took_s, compiled.planned_s), limits.LEASED_PACED_S)
+        elif key in self._seen and key not in self.known:
             self.known[key] = Shape(call, form, ran, labels, numbers)
         self._seen[key] = None
 
-    def review(self, active: dict[str, str], borrowed: list[str], loop: Loop) -> None:
-        """Forget them all if a version or a route has changed."""
-        for shape in self.known.values():
-            key, version = shape.labels.key, shape.ran.compiled.summary.version
-            is_active = active.get(key) == version and (key in borrowed) == shape.labels.is_borrowed
-            if not (is_active and shape.has_its_route(loop)):
-                self.known.clear()
-                self._numbers.clear()
-                return
+    def review(self, table: Table, loop: Loop, step: int) -> bool:
+        """Brings routes and paces up to date, or forgets all. False if anything has changed."""
+        shapes = list(self.known.values())
+        if not all(_is_sound(shape, table, loop, step) for shape in shapes):
+            self.known.clear()
+            self._numbers.clear()
+            return False
+        routes = [shape.present_route() for shape in shapes]
+        if all(shape.route is route for shape, route in zip(shapes, routes, strict=True)):
+            return True
+        for numbers in self._numbers.values():
+            numbers[:] = -1
+        for shape, route in zip(shapes, routes, strict=True):
+            shape.take(route)
+        # Only Python can finish a deal, or give connections a pace for a slow link.
+        if any(
+            it.ran.compiled.dealer.unfinished or not it.ran.sender.paths.sprays for it in shapes
+        ):
+            self.known.clear()
+        return False
+
+
+def _is_sound(shape: Shape, table: Table, loop: Loop, step: int) -> bool:
+    key, summary = shape.labels.key, shape.ran.compiled.summary
+    return (
+        table.active.get(key) == summary.version
+        and (key in table.borrowed) == shape.labels.is_borrowed
+        and loop.sender(summary.wiring) is shape.ran.sender
+        and (not shape.c.is_paced or shape.renew_pace(step))
+    )

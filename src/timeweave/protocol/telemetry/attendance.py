@@ -71,24 +71,25 @@ class Attendance:
         if len(called_s) == 1 and log and log[-1].committed_s <= self._since_s:
             return _ON_TIME
         first, last = next(iter(called_s)), next(reversed(called_s))
-        first_s = 0.0
+        spread_us = int((called_s[last] - called_s[first]) * 1e6)
+        away = self.away(last, called_s[last])
+        return Arrival(
+            spread_us, (away if first == last else self.away(first, called_s[first]))[0], *away
+        )
+
+    def away(self, rank_id: int, called_s: float) -> tuple[int, int, int]:
+        """The last three fields of an `Arrival` whose last rank this is."""
+        since_s = self._since_s
         by_group: dict[int, list[tuple[float, int]]] = {}
-        since_s, first_called_s, last_called_s = self._since_s, called_s[first], called_s[last]
-        for launch, group, step, theirs_s, committed_s in reversed(log):
+        for launch, group, step, theirs_s, committed_s in reversed(self._log):
             if committed_s <= since_s:
                 break
             # A step that was still open at a rank's call did not keep the rank from it.
-            if launch != self._launch or committed_s > last_called_s:
-                continue
-            if first in theirs_s and committed_s <= first_called_s:
-                first_s += committed_s - max(theirs_s[first], since_s)
-            if last in theirs_s:
-                away_s = committed_s - max(theirs_s[last], since_s)
+            if launch == self._launch and committed_s <= called_s and rank_id in theirs_s:
+                away_s = committed_s - max(theirs_s[rank_id], since_s)
                 by_group.setdefault(group, []).append((away_s, step))
-        spread_us, first_us = int((last_called_s - first_called_s) * 1e6), int(first_s * 1e6)
         if not by_group:
-            return Arrival(spread_us, first_us)
+            return 0, 0, 0
         totals_s = {group: sum(s for s, _ in steps) for group, steps in by_group.items()}
         group = max(totals_s, key=totals_s.__getitem__)
-        last_us = int(sum(totals_s.values()) * 1e6)
-        return Arrival(spread_us, first_us, last_us, group, max(by_group[group])[1])
+        return int(sum(totals_s.values()) * 1e6), group, max(by_group[group])[1]

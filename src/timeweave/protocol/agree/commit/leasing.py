@@ -2,24 +2,26 @@
 
 from __future__ import annotations
 
-from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import replace
+from math import inf
 
 from timeweave.protocol import datagrams
+from timeweave.protocol.advice import Doing
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.commit.member import Member, Ran
 from timeweave.protocol.agree.commit.root import Root
 from timeweave.protocol.agree.commit.votes import tag_of
 from timeweave.protocol.agree.context import Context
-from timeweave.protocol.agree.messages import GroupMessage
+from timeweave.protocol.agree.messages import GroupMessage, Word
 from timeweave.protocol.calls import RankCall
 from timeweave.protocol.short import library
 from timeweave.protocol.short.host import Entry
-from timeweave.protocol.short.lease import Lease
-from timeweave.protocol.short.shapes import Labels, Shapes
+from timeweave.protocol.short.lease import Lease, Terms
+from timeweave.protocol.short.shapes import Labels, Shape, Shapes
 from timeweave.protocol.world import Client, Link
+from timeweave.pump.tables import LANE_BYTES
 
 
 class Leasing:
@@ -36,14 +38,18 @@ class Leasing:
         self._lease: Lease | None = None
         self._clients: dict[Client, Link] = {}
         self._stepped_s = 0.0
-        self._tries: Counter[int] = Counter()  # of leases, by the step with which they began
-        self._renewal = context.timer(self._tries.clear)  # any action ends one, and begins the next
+        self._tried, self._tries, self._rest_s = -1, 0, 0.0  # a step, and its leases since a rest
+        self._renewal = context.timer(self._look, is_bare=True)
+        self._was_wary = False
 
     def learn(self, ran: Ran) -> None:
         """From a step that Python has just finished."""
         member, call, record = self._member, ran.call, ran.record
         links = {client: link for client in ran.packets if (link := getattr(client, "link", None))}
-        fits = len(call.data) <= library.MAX_RANKS and len(ran.how.route.paths) <= library.MAX_SENDS
+        fits = (
+            len(call.data) <= library.MAX_RANKS and len(ran.how.route.paths) <= limits.LEASED_SENDS
+        )
+        fits &= len(self._roster.hosts) <= limits.LEASED_HOSTS
         if not fits or len(links) < len(ran.packets):
             return
         form, *_ = (link.note_call(ran.packets[client]) for client, link in links.items())
@@ -53,38 +59,98 @@ class Leasing:
         tag = tag_of(call.signature, ran.how.compiled.summary.version)
         names = record.version, call.signature, record.label
         labels = Labels(call.key, call.key in member.table.borrowed, tag, held, *names)
-        self._shapes.review(member.table.active, member.table.borrowed, self._site.steer)
-        self._shapes.learn(call, form, ran.how, labels)
         self._clients, self._stepped_s = links, self._context.now()
+        took_s = self._stepped_s - (record.paced_s or record.called_s)
+        self._review()
+        self._shapes.learn(call, form, ran.how, labels, took_s)
         self._context.on_idle = self._lend
 
+    def _review(self) -> bool:
+        return self._shapes.review(self._member.table, self._site.steer, self._member.number)
+
+    def _look(self) -> None:
+        """Ends a lease that the C has not, unless there is nothing to count or to change."""
+        context, lease = self._context, self._lease
+        self._tries = 0
+        if lease and context.take_back:
+            c, now_s = lease.c, context.now()
+            wait_s = c.renew_s + c.age_s - now_s
+            if c.stage != library.WAITING:  # the C gives it back when that step ends
+                wait_s = max(wait_s, c.age_s)
+            elif c.number == c.first:
+                is_idle = now_s > self._stepped_s + limits.LEASED_IDLE_S
+                wait_s = 0 if is_idle or not self._review() else limits.LEASE_S
+            if wait_s > limits.REPEAT_S:
+                self._renewal.set(min(wait_s, limits.LEASE_S))
+                return
+        self._renew()
+
+    def _renew(self) -> None:
+        self._context.run(lambda: None)
+
+    def _terms(self) -> Terms | None:
+        """None unless all of its messages can go by ways with no relay."""
+        root = self._root
+        if (root and not root.may_lease) or not (terms := self._member.lease_terms()):
+            return None
+        if root:
+            root.rest()
+            terms = terms._replace(
+                ways=root.roll.ways(), orders=root.serial, wary_s=root.roll.wary_s
+            )
+        usual = *terms.confirmations_to, *(ways[0] for ways in terms.ways)
+        if any(len(way) != LANE_BYTES for way in usual):
+            return None
+        return terms._replace(ways=[[w for w in it if len(w) == LANE_BYTES] for it in terms.ways])
+
+    def _is_resting(self, step: int) -> bool:
+        """Each message ends a lease, and a root may get one from every host."""
+        if step != self._tried:
+            self._tried, self._tries, self._rest_s = step, 0, limits.REPEAT_S
+        if self._tries == limits.LEASE_TRIES:
+            self._renewal.set(self._rest_s)
+            self._tries, self._rest_s = self._tries + 1, min(4 * self._rest_s, limits.LEASE_S)
+        return self._tries > limits.LEASE_TRIES
+
     def _lend(self) -> None:
-        context, member, root, host = self._context, self._member, self._root, self._host
-        now_s, shapes = context.now(), self._shapes
-        if not shapes.known or self._tries[member.number] >= limits.LEASE_TRIES:
-            return
-        if (root and not root.may_lease) or not (terms := member.lease_terms()):
+        context, member, host = self._context, self._member, self._host
+        now_s, shapes = context.now(), self._shapes.known
+        if not shapes or self._is_resting(member.number):
             return
         if now_s > self._stepped_s + limits.LEASED_IDLE_S or len(host.leases) >= limits.MOST_LEASES:
             return
-        shapes.review(member.table.active, member.table.borrowed, self._site.steer)
-        senders = {shape.ran.sender for shape in shapes.known.values()}
-        if not senders or any(sender.owes_sample(now_s) for sender in senders):
+        if not (terms := self._terms()):
             return
-        self._tries[member.number] += 1
-        self._renewal.ensure(limits.LEASE_S)
+        self._review()
+        is_paced = any(shape.c.is_paced for shape in shapes.values())  # those report by themselves
+        senders = {shape.ran.sender for shape in shapes.values()}
+        if not senders or (not is_paced and any(sender.owes_sample(now_s) for sender in senders)):
+            return
+        self._tries += 1
+        self._renewal.set(limits.LEASE_S)
         if not self._lease:
             ranks = {link: member.callers.ranks[client] for client, link in self._clients.items()}
             self._lease = Lease(host, self._roster, context.witnesses, ranks)
         with suppress(OSError):
-            self._lease.fill(terms, shapes.known.values())
+            self._lease.fill(terms, shapes.values())
+            self._was_wary, self._lease.c.lent_s = terms.vote.wary, now_s
+            if is_paced:
+                self._excuse(self._lease)
             self._begin(self._lease)
+
+    def _excuse(self, lease: Lease) -> None:
+        """The ranks of a long step have often been in other groups, which its vote must tell."""
+        self._host.log_waits()
+        lease.c.excused_s = self._host.c.spent_s
+        for caller in lease.c.callers[: lease.c.caller_count]:
+            caller.away[:] = self._member.attendance.away(caller.rank_id, inf)
 
     def _begin(self, lease: Lease) -> None:
         context, host, root = self._context, self._host, self._root
-        host.add(self._roster.id, Entry(lease.c, context.settle, self._log_waits))
-        for vote in root.round.votes.values() if root else self._member.early_votes:
-            data = datagrams.seal(b"", datagrams.encode(vote), self._site.key)
+        host.add(self._roster.id, Entry(lease.c, context.settle, self._renew, self._log_waits))
+        early: list[Word] = [*self._member.early_votes]
+        for word in (*root.round.announced.values(), *root.round.votes.values()) if root else early:
+            data = datagrams.seal(b"", datagrams.encode(word), self._site.key)
             if not host.native.short_hear(host.address, data, len(data), context.now()):
                 host.remove(self._roster.id)
                 lease.let_go()
@@ -101,25 +167,25 @@ class Leasing:
             member.attendance.waited(lease.c.number - 1, each, lease.c.returned_s)
 
     def _take_back(self) -> None:
-        lease, member, me = self._lease, self._member, self._roster.me
+        lease, member = self._lease, self._member
         assert lease
         self._host.remove(self._roster.id)
-        c, begun, votes = lease.c, lease.begun(), lease.votes(lease.c.number)
-        vote, held_s = votes.pop(me, (None, 0.0))
+        c, begun, (vote, held_s) = lease.c, lease.begun(), lease.own_vote()
         for link in lease.links:
             link.is_leased, link.next_step = False, c.number
         # These come first. Whatever fails later, the run is then stopped, and the vote stands.
         member.take_step(c.number, begun, vote)
-        if self._root:
-            self._root.take_round(c.number, is_shared=vote is not None)
-        if c.number > lease.first:
+        if root := self._root:
+            root.take_round(c.number, vote is not None, c.orders)
+            root.roll.wary_s = c.wary_s
+        else:
+            member.note_losses(c.vote.wary and not self._was_wary, c.wary_s)
+        if c.number > c.first:
             self._count(lease)
-        member.take_calls(self._calls(lease), held_s)
-        for word, arrived_s in (*votes.values(), *lease.votes(c.number + 1).values()):
+        goes = bool(begun and lease.shapes[lease.step(c.number).shape].c.is_paced)
+        member.take_calls(self._calls(lease), held_s, goes and bool(lease.step(c.number).go_s))
+        for word, arrived_s in lease.words():
             self._deliver(word, arrived_s)
-        for confirmation in lease.confirmations():
-            if confirmation.source != me:
-                self._deliver(confirmation, self._context.now())
         if c.gone >= 0:
             member.lose_client(list(self._clients)[c.gone])
         lease.let_go()
@@ -147,6 +213,8 @@ class Leasing:
                     recent.note_load(self._roster, totals.load_bytes, totals.steps)
                 if root:
                     root.count_leased(shape.labels, totals, shape.c.planned_s)
+                if shape.c.is_paced:
+                    self._learn_from(shape, c.number - 1)
                 shape.c.totals = library.Totals()
         if root:
             history = self._member.history
@@ -158,3 +226,14 @@ class Leasing:
             if root:
                 root.sample_leased(step)
         self._member.note_leased(c.spent_s, bool(c.leads), c.call_began_s)
+
+    def _learn_from(self, shape: Shape, step: int) -> None:
+        """What Python would have learned and reported while these paced steps ran."""
+        (compiled, sender, flow, *_), totals = shape.ran, shape.c.totals
+        self._site.recent.counters.saved_bytes += totals.packed.saved_sent_bytes
+        if compiled.could_pack:
+            flow.packing.end(step, totals.packed, totals.took_s / totals.steps / compiled.planned_s)
+        party, dealer = flow.party, compiled.dealer
+        what = flow.id, len(self._roster.hosts), party.job, party.steering.weight, step
+        doing = Doing(*what, inf, shape.c.speed, dealer.load, b"", dealer.dealt, 0.0)
+        sender.report_past(party, doing, dealer.choices.round_trip_s)

@@ -65,7 +65,6 @@ from timeweave.protocol.telemetry.attendance import Attendance
 from timeweave.protocol.telemetry.recent import Record
 from timeweave.protocol.world import Client
 from timeweave.pump.pump import Begun
-from timeweave.pump.tables import LANE_BYTES
 
 HISTORY = 32  # steps that are logged with a failure
 
@@ -78,7 +77,7 @@ WAITING, PLANNING, RUNNING, HELD, CONFIRMED, ENDED = State
 
 
 class Ran(NamedTuple):
-    """A step that took the shortcut, and of which the C could run the like."""
+    """A step of which the C could run the like."""
 
     call: HostCall
     packets: dict[Client, bytes]
@@ -262,13 +261,13 @@ class Member:
             self._close_step()
             self._uplink.expect_soon()
 
-    def on_orders(self, orders: Orders, _: float) -> None:
+    def on_orders(self, orders: Orders, arrived_s: float) -> None:
         self._uplink.heard(orders)
         if self._orders and orders.serial <= self._orders.serial:
             return
         self._orders = orders
         if orders.reminder and self.state is not ENDED:
-            self._heed(orders)
+            self._heed(orders, arrived_s)
         if self.state is not ENDED:
             self._obey(orders)
         if orders.final:
@@ -304,7 +303,7 @@ class Member:
                 step.returned()
         self.state, self.step, self.ahead, self._vote = PLANNING, None, None, None
 
-    def _heed(self, reminder: Orders) -> None:
+    def _heed(self, reminder: Orders, arrived_s: float) -> None:
         """If it shows that a message was lost, the way may be cut. Send that message again."""
         uplink, present = self._uplink, reminder.committed + 1 == self.number
         lacking = present and reminder.reminder is Reminder.LACKING
@@ -312,7 +311,8 @@ class Member:
         held_back = present and reminder.go_ahead and unpaced
         vote_lost = self._vote and (lacking or held_back)
         call_lost = self._call and lacking and not reminder.go_ahead
-        if vote_lost or call_lost or held_back or reminder.committed == self.number:
+        is_lost = vote_lost or call_lost or held_back or reminder.committed == self.number
+        if is_lost and arrived_s > uplink.posted_s:  # or else this host was only late
             uplink.beware()
         if self._vote and vote_lost:
             uplink.post(self._renewed(self._vote))
@@ -606,32 +606,43 @@ class Member:
         call, vote = self._call, self._vote
         if not (self._context.site.short.outside and isinstance(step, Step) and step.repeatable):
             return None
-        if not (call and vote and vote.shared) or self._fallback != self._is_fallback(step):
+        if not (call and vote) or self._fallback != self._is_fallback(step):
             return None
-        if step.planned_s > limits.LEASED_STEP_S:
+        longest_s = limits.LEASED_STEP_S if step.brief else limits.LEASED_PACED_S
+        if step.planned_s > longest_s or self.is_outgrown_by(call.size):
             return None
         packets = self.callers.first_packets()
         return Ran(call, packets, step.repeatable, self.history[-1], self._fallback)
 
     def lease_terms(self) -> Terms | None:
-        """None unless its next steps would take the shortcut, by ways with no relay."""
-        table, uplink, can_reform = self.table, self._uplink, self.callers.can_reform
+        """None unless it waits for nothing. The root adds its own."""
+        context, table, uplink = self._context, self.table, self._uplink
         if self.state is not WAITING or self._is_waiting() or self.number == self._closed_step:
             return None
         if table.is_closed or table.coming or self._table_ready != table.revision:
             return None
-        to_root, to_others = uplink.ways(), self._shortcut.ways
-        votes_to, to_all = to_root + to_others(not can_reform), to_root + to_others(True)
-        if (uplink.root and not to_root) or any(len(way) != LANE_BYTES for way in to_all):
-            return None
-        head = self._roster.id, self._roster.me, self.number
-        vote = Vote(*head, 0, 0, self._table_ready, 0, 0, True, can_reform, uplink.wary)
-        trips_s = 2 * max(
-            self._context.round_trip_s, uplink.root.round_trip_s if uplink.root else 0
+        root, can_reform = uplink.root, self.callers.can_reform
+        shared = len(self._roster.hosts) <= limits.SHORTCUT_HOSTS
+        ways = [[root.way or b"", *context.spare_ways(root)]] if root else []
+        to_root = [each[0] for each in ways]
+        votes_to, to_all = (
+            to_root + (self._shortcut.ways(all_hosts) if shared else [])
+            for all_hosts in (not can_reform, True)
         )
-        waits_s = limits.LEASED_STEP_S + trips_s, limits.REMINDER_S + trips_s
-        queues = self._context.round_trip_s < limits.OVERLAPPED_TRIP_S
-        return Terms(vote, self.lookout.goes_on, votes_to, to_all, *waits_s, self._spent_s, queues)
+        head = self._roster.id, self._roster.me, self.number
+        vote = Vote(*head, 0, 0, self._table_ready, 0, 0, shared, can_reform, uplink.wary)
+        trips_s = 2 * max(context.round_trip_s, root.round_trip_s if root else 0)
+        queues = context.round_trip_s < limits.OVERLAPPED_TRIP_S
+        orders = self._orders.serial if self._orders else 0
+        wary_s = max(uplink.copies_s, root.wary_s if root else 0.0)
+        rest = trips_s, self._spent_s, queues, orders, wary_s
+        return Terms(vote, self.lookout.goes_on, votes_to, to_all, ways, *rest)
+
+    def note_losses(self, is_own: bool, wary_s: float) -> None:
+        """The C has missed a message, or the root has asked it for copies until then."""
+        self._uplink.copies_s = max(self._uplink.copies_s, wary_s)
+        if is_own:
+            self._uplink.beware()
 
     @property
     def early_votes(self) -> Iterable[Vote]:
@@ -639,6 +650,7 @@ class Member:
 
     def rest(self) -> None:
         self._uplink.rest()
+        self.lookout.rest()
 
     def take_step(self, number: int, begun: Begun | None, vote: Vote | None) -> None:
         """The C has finished the steps before this one, and may have begun it and voted."""
@@ -651,7 +663,7 @@ class Member:
         self.lookout.note_leased(leads, began_s)
 
     def take_calls(
-        self, calls: Iterable[tuple[Client, list[RankCall], float]], held_s: float
+        self, calls: Iterable[tuple[Client, list[RankCall], float]], held_s: float, goes: bool
     ) -> None:
         """Those that the C had queued. If it has voted, the clients have been told."""
         for client, own, called_s in calls:
@@ -660,6 +672,8 @@ class Member:
             self._take_calls(min(times_s), max(times_s))
         if self._exchange.begun and self.state is not ENDED:
             raise TimeweaveError("it could not take over a short step")
+        if goes and self.state is RUNNING:
+            self._go_ahead(0.0)
         if (vote := self._vote) and self.step:
             self.state, self.history[-1].held_s = HELD, held_s
             self._fallback = self._is_fallback(self.step)

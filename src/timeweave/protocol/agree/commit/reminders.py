@@ -45,6 +45,12 @@ class Reminders:
     def cancel(self) -> None:
         self._timer.cancel()
 
+    def flush(self) -> None:
+        """Send now the copy that is due."""
+        if self._copy.due_s < inf:
+            self._copy.cancel()
+            self._send_copy()
+
     def _send_copy(self) -> None:
         self._send(self._copied(), Reminder.COPY)
 

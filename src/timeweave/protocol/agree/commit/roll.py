@@ -17,6 +17,7 @@ from timeweave.protocol.agree.deadline.reasons import is_surely_silent, lost_ran
 from timeweave.protocol.agree.messages import Absence, Orders, Reminder, Status, Summons, Table
 from timeweave.protocol.calls import NAMED, abridge
 from timeweave.protocol.datagrams import Datagram
+from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.peers import Peer, Watcher
 from timeweave.protocol.liveness.trouble import CUT, SILENT, SLOW, Trouble, shift, worst
@@ -55,7 +56,7 @@ class Roll:
         self._deaf: dict[int, Trouble | None] = {}  # these two as each last told, in this step
         self._gone: dict[int, Trouble | None] = {}
         self._roll_call: dict[int, float] | None = None  # when each first answered it
-        self._wary_s = -inf  # until when a hash may have put any member's way on a dead link
+        self.wary_s = -inf  # until when a hash may have put any member's way on a dead link
         self._cut_off_s = -inf  # when it last heard fewer than half of the hosts
         self.outnumbered_s = -inf  # and when most of them last were among the silent
         self._is_new = True  # until its first commit
@@ -86,12 +87,12 @@ class Roll:
     def beware(self, position: int) -> None:
         """Where switches hash, a loss on one member's way puts the others' in doubt."""
         self._peers[position].beware()
-        self._wary_s = self._context.now() + timing.WARY_S
+        self.wary_s = self._context.now() + timing.WARY_S
 
     @property
     def sends_copies(self) -> bool:
         """Whether all orders go by several ways. A large group's do only when they are repeated."""
-        return self._context.may_copy and self._context.now() < self._wary_s
+        return self._context.may_copy and self._context.now() < self.wary_s
 
     def round_trip_s(self) -> float:
         """The members' usual one, as they have measured it, or enough to keep to their gap."""
@@ -183,12 +184,16 @@ class Roll:
             ways += [peer.other_way() for peer in peers if is_doubled or peer.wary_s > now]
         is_repeat = orders.reminder or orders.answers
         if is_repeat and any(peer.wary_s > now for peer in peers):
-            self._wary_s = now + timing.WARY_S
+            self.wary_s = now + timing.WARY_S
         is_missed = orders.reminder is Reminder.LACKING and self._context.may_copy
-        if self.sends_copies or is_missed or (is_repeat and now < self._wary_s):
+        if self.sends_copies or is_missed or (is_repeat and now < self.wary_s):
             ways += [way for peer in peers for way in peer.further_ways()]
         if ways:
             site.post_all(filter(None, ways), orders)
+
+    def ways(self) -> list[list[Way]]:
+        """To each of the other hosts, the usual one first."""
+        return [[peer.way or b"", *self._context.spare_ways(peer)] for peer in self._peers.values()]
 
     def reassure(self) -> None:
         for peer in self._peers.values():

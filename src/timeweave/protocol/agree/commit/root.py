@@ -13,13 +13,15 @@ from enum import Enum
 from math import inf
 from typing import Any
 
+from msgspec.structs import replace
+
 from timeweave.protocol.advice import Steering
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.commit.member import Member
 from timeweave.protocol.agree.commit.reminders import Reminders
 from timeweave.protocol.agree.commit.roll import Roll
 from timeweave.protocol.agree.commit.round import Round, Stage
-from timeweave.protocol.agree.commit.votes import Confirmations, agree, need_no_confirming
+from timeweave.protocol.agree.commit.votes import Confirmations, agree, need_no_confirming, tag_of
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.deadline.clocks import refusal
 from timeweave.protocol.agree.deadline.lateness import Lateness
@@ -27,6 +29,9 @@ from timeweave.protocol.agree.deadline.reasons import MISMATCH
 from timeweave.protocol.agree.deadline.root_watch import Watch
 from timeweave.protocol.agree.messages import (
     Absence,
+    Awaited,
+    Call,
+    Called,
     Confirmation,
     Farewell,
     Load,
@@ -79,6 +84,8 @@ class Root:
         self._shortcut = False  # the members are finding that out among themselves
         self._outgrown = False  # that step was too long for its version
         self._alone_until = -2
+        self._news_s = -inf  # when a step last went ahead, committed or was released
+        self.serial = self._leased_orders = 0  # of its newest orders; and how many the C has sent
         self._lateness = Lateness()
         old = context.shelf.predecessors.schedules_for(roster.membership)
         self.versions = Versions(roster, context.site.slices, bequest(), old, context.site.fabric)
@@ -159,6 +166,21 @@ class Root:
     def on_confirmation(self, confirmation: Confirmation, _: float) -> None:
         self._count(confirmation.source, confirmation.step)
 
+    def on_called(self, called: Called, arrived_s: float) -> None:
+        if called.step > self.round.number:
+            self._catch_up(called.step)
+        step = self.round
+        has_gone = called.awaits is Awaited.GO_AHEAD and step.stage is Stage.MOVING
+        has_crossed = arrived_s < self._news_s + limits.COPY_S
+        if called.asks and (called.step < step.number or has_gone) and not has_crossed:
+            self.roll.beware(called.source)
+            self._remind([called.source], Reminder.COPY)
+        if called.step == step.number and self.phase is RUNNING:
+            if self._confirmations:
+                self._release()
+            step.announced[called.source] = called
+            self._note_announced([called])
+
     def on_status(self, status: Status, arrived_s: float) -> None:
         if not self.roll.note(status, arrived_s, self.round.number):
             return
@@ -220,23 +242,40 @@ class Root:
         if status.waited_s is not None:
             step.first_call_s = min(step.first_call_s or inf, now - status.waited_s)
             step.timeout_s = min(step.timeout_s, status.timeout_s)
-        if not status.call:
+        if status.call:
+            self._add_call(status.source, status.call)
+        if not status.source:
+            self._note_announced(step.announced.values())
+
+    def _note_announced(self, words: Iterable[Called]) -> None:
+        """A host whose call is unlike the root's soon sends its status, which tells how."""
+        step, own = self.round, self._member.step
+        if not own or not (call := step.calls.get(0)):
             return
-        if even := step.take_out_even(status.source, status.call):
+        tag = tag_of(call.signature, own.summary.version)
+        for word in words:
+            if word.tag == tag and word.source not in step.calls and self.phase is RUNNING:
+                size = word.size if call.uneven else call.size
+                like = Call(call.signature, call.key, size, word.balance, not word.awaits)
+                self._add_call(word.source, replace(like, uneven=call.uneven))
+
+    def _add_call(self, source: int, call: Call) -> None:
+        step, now = self.round, self._now()
+        if even := step.take_out_even(source, call):
             self._recount(even)
-            if status.source in even:
+            if source in even:
                 return
-        new, step.calls[status.source] = status.source not in step.calls, status.call
+        new, step.calls[source] = source not in step.calls, call
         self._reopen_table()
-        step.own_planned_s = max(step.own_planned_s, status.call.planned_s)
+        step.own_planned_s = max(step.own_planned_s, call.planned_s)
         if new:
             step.stage_s = now
-        if new and not status.call.brief:
+        if new and not call.brief:
             self._reminders.await_rest(now)
         if new and step.all_called:
             self._check_calls(now)
-        if status.call.load is not None:
-            self._note_load(status.source, status.call.load)
+        if call.load is not None:
+            self._note_load(source, call.load)
         if (
             step.stage is Stage.MOVING
             and 2 * step.planned_s > limits.PLANNED_SHARE * step.timeout_s
@@ -295,9 +334,9 @@ class Root:
         if step.stage is not Stage.PLANNING or step.key not in self.versions.table.active:
             return False
         step.enter(Stage.MOVING, self._now())
-        if (own := self._member.step) and (
-            loads := [c.links for c in step.calls.values() if c.links]
-        ):
+        self._news_s = step.stage_s
+        loads = [call.links for call in step.calls.values() if call.links]
+        if (own := self._member.step) and loads and not step.announced:
             step.busiest_s = sprayed_s(self._context.site.fabrics[own.summary.wiring], loads)
         return True
 
@@ -363,12 +402,13 @@ class Root:
         votes, own_step = step.votes.values(), self._member.step
         at_once = need_no_confirming(votes, len(self._everyone))
         self._committed, self.round = step.number, Round(self._roster, step.number + 1)
-        self._confirmations = Confirmations(self._roster)
+        self._confirmations, self._news_s = Confirmations(self._roster), self._now()
         # Rule 7. Some host has then kept its vote from the others, so they wait for orders.
         whole = len(votes) == len(self._everyone) and not all(vote.shared for vote in votes)
         self._outgrown = whole and self._member.is_outgrown_by(step.voted_size)
         step.shared &= not self._outgrown
-        self._shortcut = step.shared and (not at_once or all(vote.shared for vote in votes))
+        is_shared = step.shared and (0 not in step.votes or step.votes[0].shared)
+        self._shortcut = is_shared and (not at_once or all(vote.shared for vote in votes))
         self._shortcut &= not self.roll.sends_copies  # the members' own ways are untested
         switches = versions.may_change and not step.shared
         busy_s = max(own_step.planned_s - self._context.round_trip_s, 0) if own_step else 0
@@ -379,7 +419,7 @@ class Root:
         if at_once:
             self._release()
         else:
-            if step.shared:
+            if is_shared:
                 self._member.confirm(to_all=True)
             if not self._shortcut:
                 self._tell(self._confirmers)
@@ -413,7 +453,7 @@ class Root:
         """Calls may return from the committed step."""
         if self.phase is ENDED:
             return
-        self._confirmations = None
+        self._confirmations, self._news_s = None, self._now()
         if self.phase is HALTING:
             self._settle()
             return
@@ -436,14 +476,24 @@ class Root:
         is_long = not all(call.brief for call in step.calls.values())
         return self.phase is RUNNING and is_between and not (alone or step.doomed or is_long)
 
-    def take_round(self, number: int, is_shared: bool) -> None:
-        """Calls have returned from the steps before this one."""
+    def rest(self) -> None:
+        """Before a lease, which any of its timers would end."""
+        self._reminders.flush()
+        if not self.is_awaited:
+            self.watch.rest()
+
+    def take_round(self, number: int, is_shared: bool, serial: int) -> None:
+        """Calls have returned from the steps before this one. `serial` is of the C's last orders.
+
+        Once the C has voted it may have told others of the commit, so its vote counts as shared.
+        """
         if number > self.round.number:
             self._committed, self.round = number - 1, Round(self._roster, number)
             self._shortcut, self._outgrown = True, False
             self._reminders.cancel()
             self.roll.note_commit()
         self.round.shared = is_shared
+        self._leased_orders, self.serial = self._leased_orders + serial - self.serial, serial
 
     def count_leased(self, labels: Labels, totals: Any, planned_s: float) -> None:
         """The steps of one shape, as short.h adds them up."""
@@ -503,9 +553,10 @@ class Root:
 
     def orders(self, answers: int = 0) -> Orders:
         stage = self.round.stage
+        self.serial = next(self._context.site.serials) + self._leased_orders
         return Orders(
             group=self._roster.id,
-            serial=next(self._context.site.serials),
+            serial=self.serial,
             answers=answers,
             committed=self._committed,
             witnessed=not self._confirmations,

@@ -13,7 +13,7 @@ from collections.abc import Mapping
 from enum import Enum
 from math import inf
 
-from timeweave.protocol.agree.messages import Call, Vote
+from timeweave.protocol.agree.messages import Call, Called, Vote
 from timeweave.protocol.calls import VARYING_KEY, Roster, abridge, mismatch, signature_with_counts
 from timeweave.protocol.liveness import timing
 
@@ -40,7 +40,8 @@ class Round:
 
     def __init__(self, roster: Roster, number: int) -> None:
         self._roster, self.number = roster, number
-        self.calls: dict[int, Call] = {}  # these five by position
+        self.calls: dict[int, Call] = {}  # these six by position
+        self.announced: dict[int, Called] = {}  # by the C; each counts as a call like the root's
         self.loads: dict[int, bytes] = {}
         self.votes: dict[int, Vote] = {}
         self.called_s: dict[int, float] = {}

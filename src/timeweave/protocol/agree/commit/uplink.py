@@ -33,9 +33,10 @@ class Uplink:
         self._status, self._waiting = status, waiting
         self.answered = False  # the root has the group
         self.awaited = False  # the root lacks only a few hosts' next word, so this one's goes twice
+        self.posted_s = -inf  # when it last sent anything
         self._owed = 0  # the serial of a status that must be answered
         self._asked_s = inf  # since when no question has been
-        self._ordered_s = self._copies_s = -inf  # the second is until when the root wants those
+        self._ordered_s = self.copies_s = -inf  # the second is until when the root wants those
         self.gap_s = timing.HEARTBEAT_S  # the longest between two questions, on a quick way
         self.questions: FIFOCache[int, float] = FIFOCache(QUESTIONS)  # when each was asked
         self._retry = context.timer(self._repeat)
@@ -74,7 +75,7 @@ class Uplink:
         if not (root := self.root):
             return []
         ways = [root.way]
-        if self.awaited or self.wary or self._context.now() < self._copies_s:
+        if self.awaited or self.wary or self._context.now() < self.copies_s:
             ways.append(root.other_way())
             ways += root.further_ways() if self._context.may_copy or self.awaited else ()
         return [way for way in ways if way]
@@ -82,7 +83,7 @@ class Uplink:
     def post(self, message: Datagram, also: Sequence[Way] = ()) -> None:
         """Send to the root, and along other ways too."""
         if self.root:
-            also, self.awaited = [*self.ways(), *also], False
+            also, self.awaited, self.posted_s = [*self.ways(), *also], False, self._context.now()
         else:
             self._to_own_root(message)
         if also:
@@ -145,7 +146,7 @@ class Uplink:
     def heard(self, orders: Orders) -> None:
         self.answered, self._ordered_s = True, self._context.now()
         if orders.wants_copies:
-            self._copies_s = self._ordered_s + timing.WARY_S
+            self.copies_s = self._ordered_s + timing.WARY_S
         if orders.answers:
             self._asked_s = inf
         if orders.final or orders.answers >= self._owed:

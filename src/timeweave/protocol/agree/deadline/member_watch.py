@@ -83,6 +83,14 @@ class Lookout:
         self.goes_on = leads
         self.called_s = self.step = self.trouble = self._all_called = None
 
+    def rest(self) -> None:
+        """No call is open. A look that is due for the last one would only end a lease."""
+        context, root = self._context, self._uplink.root
+        if root:
+            root.search.avoid(context.peers.avoid(self._exchange.bad_links()))
+        if not (self._root_silence(context.now()) or self._root_trouble() or self.trouble):
+            self._watch.cancel()
+
     def note_leased(self, leads: bool, began_s: float) -> None:
         """Steps have run in C. The last one's call began then, or at 0 if Python saw it begin."""
         self.close_call(leads)

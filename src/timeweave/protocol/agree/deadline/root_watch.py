@@ -67,6 +67,12 @@ class Watch:
     def look_soon(self) -> None:
         self._timer.ensure(limits.WATCH_S)
 
+    def rest(self) -> None:
+        """No call is open. A look that is due for the last one would only end a lease."""
+        is_due = self._timer.due_s < inf and self._context.clock.attentive
+        if is_due and not self._assess(self._context.now()) and self._told_s == inf:
+            self._timer.cancel()
+
     def stop(self) -> None:
         """Its last trouble stays, for members that miss the verdict."""
         self._stopped = True

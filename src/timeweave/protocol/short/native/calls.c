@@ -1,11 +1,12 @@
 /* From the clients' packets to a run of the pump. It takes no call that agent/requests.py would refuse. */
+#include <math.h>
 #include <stdlib.h>
 #include <string.h>
 
 #include "short.h"
 
 enum { DATA, OUT, DATA_FEED, OUT_FEED = 5, BUFFER_KINDS }; /* in the order of `Start.buffers` */
-enum { BUFFERS_FIELDS = 6, SPAN_FIELDS = 3 };
+enum { BUFFERS_FIELDS = 6, SPAN_FIELDS = 3, RESENT_AT_ONCE = 128 };
 static const uint32_t OWN_SERIALS = 1u << 31; /* Python's runs have the others */
 
 typedef struct {
@@ -122,7 +123,7 @@ static Tables *make_tables(Host *host, const Lease *lease, const Recipe *recipe,
     bool is_sound = host->all_to_all(recipe->layout, recipe->firsts, lease->counts, called->skips, recipe->sends,
                                      recipe->receives, tables->rows, segments, paths, ends);
     step->sends = ends[0], step->sent_bytes = 0;
-    is_sound &= step->sends <= MAX_SENDS;
+    is_sound &= step->sends <= lease->most_sends;
     for (int64_t i = 0; is_sound && i < step->sends; i++) {
         is_sound = paths[i] >= 0 && paths[i] < recipe->number_count && (paths[i] = recipe->numbers[paths[i]]) >= 0;
         step->sent_bytes += tables->rows[i].length;
@@ -143,6 +144,8 @@ bool start_run(Host *host, Lease *lease, Step *step, int *whole) {
     const Shape *shape = lease->shapes[step->shape];
     Start start = *shape->start;
     start.step = (uint64_t)step->number, start.buffers = &called.views->address;
+    start.route = *shape->route, start.packing.ratio = shape->ratio;
+    start.position_s = shape->lead, start.speed = shape->speed, start.limit_s = INFINITY;
     start.flags = (start.flags & ~(FED | LAZY)) | FED * called.is_fed;
     start.flags |= step->number % host->sampled_steps ? shape->lazy_flags : 0;
     Program *program = shape->program;
@@ -153,11 +156,29 @@ bool start_run(Host *host, Lease *lease, Step *step, int *whole) {
         if (!(lease->tables = make_tables(host, lease, shape->recipe, &called, step))) return false;
         program = lease->tables->program, rows = lease->tables->rows, start.route.paths = lease->tables->paths;
     }
+    if (shape->size && step->size) start.speed *= (double)shape->size / (double)step->size;
+    for (int64_t i = 0, bytes = 0; i < step->sends; i++) {
+        bytes += step->lengths[i] = rows[i].length;
+        if (shape->is_paced && bytes > host->unconfirmed_bytes) start.limit_s = fmin(start.limit_s, rows[i].due_s);
+    }
     lease->serial = (uint32_t)++host->serials | OWN_SERIALS;
     if (!(lease->run = host->start(host->pump, program, shape->net, &start, (uint32_t)lease->serial, whole))) {
         short_free(host, lease->tables), lease->tables = NULL;
         return false;
     }
-    for (int64_t i = 0; i < step->sends; i++) step->lengths[i] = rows[i].length;
+    return true;
+}
+
+bool resend_refused(Host *host, Lease *lease) {
+    Unanswered frames[RESENT_AT_ONCE];
+    for (int count = RESENT_AT_ONCE; count == RESENT_AT_ONCE;) {
+        int32_t rows[RESENT_AT_ONCE], paths[RESENT_AT_ONCE];
+        count = host->unanswered(host->pump, lease->run, INFINITY, frames, RESENT_AT_ONCE);
+        for (int i = 0; i < count; i++) {
+            if (frames[i].lost != NO_ROOM || frames[i].attempts > 2) return false;
+            rows[i] = frames[i].row, paths[i] = frames[i].path;
+        }
+        host->resend(host->pump, lease->run, rows, paths, count);
+    }
     return true;
 }
