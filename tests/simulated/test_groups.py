@@ -6,16 +6,13 @@ import pytest
 
 from benchmarks.cases import CASES
 from benchmarks.simulated import Scene, simulate
-from tests.open_bugs import still_open
-
-SLOWER = still_open("the median is 1.18", r"assert 1\.1\d* < 1\.16", AssertionError)
 
 
 @pytest.mark.parametrize(
     ("name", "most"),
     [
         ("siblings-8", 1.14),
-        pytest.param("siblings-32", 1.16, marks=SLOWER),
+        ("siblings-32", 1.16),
         ("training-64", 1.2),
         ("host-tree-gather", 1.1),
     ],
