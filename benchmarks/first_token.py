@@ -6,8 +6,8 @@ The host has its whole load: 8 ranks with 4,096 tokens of 7 KiB each, top 8 of 2
 skew, and every token of the group that wants it. So that one machine can run the group, each other
 host has one rank and only those tokens, with only the choices that concern this host.
 Agents and bytes are real, and every sum is checked.
-A time runs from the ranks' call. By "counts" they have had the first routing step, and by "routing"
-they have had both, have found memory, and have handed over their rows. "agent" is the rest.
+A time runs from the ranks' call. By "rank" they have had any routing steps,
+have found memory, and have handed over their rows. "agent" is the rest.
 """
 
 from __future__ import annotations
@@ -38,7 +38,7 @@ CASES = {"two-racks": (2, 4), "four-racks": (4, 8)}  # racks, and hosts in each
 RANKS, EXPERTS = 8, Experts(256, 8, 4096, 7168, 0.6)
 WIDTH, BFLOAT16 = EXPERTS.token_bytes // 2, ml_dtypes.bfloat16
 WARM_UP_STEPS, START_S = 2, 0.05
-TARGETS = "targets: first row 15 ms (worst 60), sum 30 ms"
+TARGETS = "targets: first row 10 ms, sum 30 ms"
 
 
 def draw(step: int, shape: tuple[int, int], rank: int) -> tuple[np.ndarray, np.ndarray]:
@@ -131,7 +131,7 @@ def first_row_s(bed: api.Testbed, pipes: Sequence[Connection], host: str) -> lis
     assert "routed at" in step.call
     tell(pipes, None)
     agent_s = (min(sent_us for sent_us, _, size, _ in step.frames if size) - step.called_us) / 1e6
-    return [handed_s[-1] + agent_s, *handed_s[1:], agent_s]
+    return [handed_s[-1] + agent_s, handed_s[-1], agent_s]
 
 
 def run(name: str, steps: int, shared: bool) -> str:
@@ -158,7 +158,7 @@ def run(name: str, steps: int, shared: bool) -> str:
     for step, times in enumerate(times_s):
         times.append(sum_s(step, RANKS * len(topology.hosts)))
     times_ms = 1e3 * np.array(times_s[WARM_UP_STEPS:])
-    words = "dispatch", "counts", "routing", "agent", "combine", "agent", "sum"
+    words = "dispatch", "rank", "agent", "combine", "rank", "agent", "sum"
     figures = zip(words, np.median(times_ms, axis=0), times_ms.max(axis=0), strict=True)
     return ", ".join(f"{word} {usual:.1f} ({worst:.1f})" for word, usual, worst in figures)
 

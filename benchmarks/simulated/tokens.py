@@ -51,7 +51,7 @@ class Routed:
         """As the client's are, once it has seen a call of this size."""
         experts, ranks = self._experts, len(self._host_of)
         if not self.combine:
-            room_bytes = room_for(experts.tokens, experts.top_k)
+            room_bytes = room_for(experts.tokens, experts.top_k, ranks)
             small = room_bytes * ranks <= GATHERED_BYTES
             block = 4 * len(self.workload.hosts) + (room_bytes if small else LEAST_ROOM_BYTES)
             gather = RankCall(0, "all-gather", "int32", "", "", *untouched(block, block * ranks))

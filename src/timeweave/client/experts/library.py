@@ -15,6 +15,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "count_wants": (None, array, array, array),
     "list_wants": (None, array, array, c_int, array, array),
     "list_wanted": (c_int, array, c_int, c_int, array, array),
+    "list_gathered": (None, array, c_int, array, c_int, c_int, array),
     "pack": (None, *[array] * 4, c_int),
     "unpack": (None, *[array] * 7, c_int),
     "add_terms": (None, c_void_p, c_int, *[array] * 5, c_int),

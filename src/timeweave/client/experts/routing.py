@@ -23,7 +23,7 @@ from timeweave.client.session.pending import Receipt
 from timeweave.errors import InputError
 from timeweave.model.routing import MAX_TOKENS, NO_TOKEN, TARGET, Routing, busiest_host, record_type
 
-GATHERED_BYTES = 512 << 10  # of all ranks' targets; more would cost more than a further step
+GATHERED_BYTES = 4 << 20  # of all ranks' targets; more would cost more than a further step
 LEAST_ROOM_BYTES = 256
 REMEMBERED_CALLS = 16  # a block shrinks once this many in a row would have fitted in less
 
@@ -64,6 +64,7 @@ class Router:
         sizes = [len(list(same)) for _, same in groupby(hosts)]
         self._host_of = np.arange(len(sizes) + 1).repeat([*sizes, 1]).astype(TARGET)
         self._hosts, self._ranks = len(sizes), np.arange(self._size + 1).astype(TARGET)
+        self._narrow = np.min_scalar_type(self._size)  # a target, as it is gathered
         self._firsts = [0, *accumulate(sizes)]
         self._me = int(self._host_of[ranks[0]])
         self._leads_host = ranks[0] == self._firsts[self._me]
@@ -85,12 +86,12 @@ class Router:
         blocks, gathers, early, tell = [], [], None, None
         for targets in own:
             blocks.append(block := np.empty(head + room_bytes // 4, np.int32))
-            gathers.append(np.empty((size, len(block)), np.int32))
+            gathers.append(self._leases.empty((size, len(block)), block.dtype))
             native.count_wants(targets, self._host_of, block)
             block[self._me] = block[self._hosts] = len(targets)
             block[self._hosts + 1] = flags
-            (room := block[head:].view(TARGET)).fill(size)
-            if targets.nbytes <= room_bytes:
+            (room := block[head:].view(self._narrow)).fill(size)
+            if targets.size <= len(room):
                 room[: targets.size] = targets.ravel()
             else:
                 early = cache(partial(self._list_records, own, blocks))
@@ -105,13 +106,13 @@ class Router:
         if sum(counts) > MAX_TOKENS:
             raise InputError(f"the limit is {MAX_TOKENS:,} tokens in all")
         most, flags = max(counts), reduce(or_, all_flags)
-        need_bytes = room_for(most, top_k)
+        need_bytes = room_for(most, top_k, size)
         is_small = need_bytes * size <= GATHERED_BYTES
         self._needs_bytes.append(need_bytes if is_small else LEAST_ROOM_BYTES)
 
         if need_bytes <= room_bytes:
             yield None
-            padded = gathered.view(TARGET)[:, 2 * head : 2 * head + most * top_k]
+            padded = gathered[:, head:].view(self._narrow)[:, : most * top_k]
             places, sources, row_counts = [], [], []
             for rank in self._own:
                 found, by_source = np.empty(size * most, np.int64), np.empty(size, np.int64)
@@ -156,11 +157,13 @@ class Router:
         """From the gathered targets. A short call never needs it."""
         if not self._leads_host:
             return None
-        padded = padded.reshape(self._size * (most := max(counts)), top_k)
-        if min(counts) < most:
-            padded = padded[(np.arange(most) < np.array(counts)[:, None]).reshape(-1)]
-        busiest = busiest_host(gathered[:, : self._hosts], self._firsts)
-        return Routing.whole(experts, busiest, counts, padded)
+        wants = gathered[:, : self._hosts]
+        count = int(wants[:, self._me].sum())
+        sizes = experts, top_k, busiest_host(wants, self._firsts), counts, count
+        routing = Routing.blank(*sizes, self._leases.empty)
+        own = self._own[0], self._firsts[self._me + 1] - self._own[0]
+        native.list_gathered(padded, top_k, np.array(counts, np.int32), *own, routing.records)
+        return routing
 
     def _list_records(
         self, own: list[np.ndarray], blocks: list[np.ndarray]
@@ -185,8 +188,8 @@ def _tell(census: Census, columns: np.ndarray, rank: int) -> None:
     census.tell(int(totals[rank]), totals[len(columns) :])
 
 
-def room_for(tokens: int, top_k: int) -> int:
+def room_for(tokens: int, top_k: int, ranks: int) -> int:
     """Bytes for their targets, and up to a quarter more, so that calls seldom outgrow it."""
-    length = tokens * top_k * TARGET.itemsize
+    length = tokens * top_k * (1 if ranks < 256 else 2)
     unit = max(LEAST_ROOM_BYTES, 1 << max(length.bit_length() - 3, 0))
     return max(-(-length // unit), 1) * unit

@@ -36,7 +36,8 @@ API void unpack(Object *lines_, Object *places_, Object *first, Object *second, 
     Matrix lines = matrix(lines_, &failed), places = matrix(places_, &failed), ids = matrix(ids_, &failed);
     Matrix parts[PARTS] = {matrix(first, &failed), matrix(second, &failed), matrix(third, &failed)};
     Matrix rank_of = matrix(rank_of_, &failed);
-    int64_t count = places.columns ? places.rows : lines.rows, experts = rank_of.rows - 1;
+    int64_t count = places.columns ? places.rows : lines.rows;
+    uint64_t experts = (uint64_t)rank_of.rows - 1;
     int64_t left = lines.columns - row_bytes(parts) - row_bytes(parts + 1) - row_bytes(parts + 2);
     int64_t bytes = ids.columns ? left / ids.columns : 0;
     for (int64_t row = 0; row < count && !failed; row++) {
@@ -45,8 +46,8 @@ API void unpack(Object *lines_, Object *places_, Object *first, Object *second, 
             if (part->columns) memcpy(cell(part, row, 0), line, (size_t)row_bytes(part));
         for (int64_t choice = 0; choice < ids.columns; choice++) {
             int64_t id = load(line + choice * bytes, bytes, true);
-            bool is_own = ((uint16_t *)rank_of.start)[id < 0 || id > experts ? experts : id] == rank;
-            store(cell(&ids, row, choice), ids.item_bytes, is_own ? id : -1);
+            int64_t is_own = ((uint16_t *)rank_of.start)[(uint64_t)id < experts ? (uint64_t)id : experts] == rank;
+            store(cell(&ids, row, choice), ids.item_bytes, id | (is_own - 1));
         }
     }
 }

@@ -10,7 +10,7 @@ API bool find_targets(Object *ids_, int is_signed, Object *rank_of_, Object *tar
         for (int64_t choice = 0; choice < ids.columns; choice++) {
             int64_t id = load(cell(&ids, token, choice), ids.item_bytes, is_signed);
             if (id < -1 || id >= experts) return false;
-            *target++ = ((uint16_t *)rank_of.start)[id < 0 ? experts : id];
+            *target++ = ((uint16_t *)rank_of.start)[id + (id >> 63 & rank_of.rows)]; /* with no branch */
         }
     return true;
 }
@@ -65,16 +65,53 @@ API int list_wanted(Object *gathered_, int top_k, int rank, Object *places_, Obj
     bool failed = false;
     Matrix gathered = matrix(gathered_, &failed);
     int64_t *places = (int64_t *)matrix(places_, &failed).start, *sources = (int64_t *)matrix(sources_, &failed).start;
+    int64_t most = gathered.columns / top_k, bytes = gathered.item_bytes;
+    uint8_t low = (uint8_t)rank;
     int count = 0;
-    for (int64_t source = 0, place = 0; source < gathered.rows && !failed; source++) {
-        const uint16_t *target = (uint16_t *)cell(&gathered, source, 0);
+    for (int64_t source = 0; source < gathered.rows && !failed; source++) {
+        const char *start = cell(&gathered, source, 0), *end = start + row_bytes(&gathered);
         int before = count;
-        for (int64_t first = 0; first < gathered.columns; first += top_k) {
-            bool is_wanted = false;
-            for (int choice = 0; choice < top_k; choice++) is_wanted |= target[first + choice] == rank;
-            places[count] = place++, count += is_wanted;
+        for (const char *at = start; at < end && (at = memchr(at, low, (size_t)(end - at)));) {
+            uint32_t choice = (uint32_t)(at - start) >> (bytes - 1), token = choice / (uint32_t)top_k;
+            bool is_wanted = load(start + choice * bytes, bytes, false) == rank;
+            if (is_wanted) places[count++] = source * most + token;
+            at = start + (is_wanted ? (token + 1) * (uint32_t)top_k : choice + 1) * bytes;
         }
         sources[source] = count - before;
     }
     return count;
+}
+
+typedef uint8_t Bytes __attribute__((vector_size(8)));
+typedef uint16_t Targets __attribute__((vector_size(16)));
+
+/* From the same, the records of the tokens that `count` ranks from `first` have or want. */
+API void list_gathered(Object *gathered_, int top_k, Object *tokens_, int first, int count, Object *records_) {
+    bool failed = false;
+    Matrix gathered = matrix(gathered_, &failed), records = matrix(records_, &failed);
+    const int32_t *tokens = (int32_t *)matrix(tokens_, &failed).start;
+    char *record = records.start, *last = cell(&records, records.rows, 0);
+    int64_t bytes = gathered.item_bytes, stride = records.row_stride;
+    uint32_t number = 0;
+    for (int source = 0; source < gathered.rows && !failed; source++) {
+        const char *at = cell(&gathered, source, 0);
+        for (uint32_t end = number + (uint32_t)tokens[source]; number < end && record < last; number++) {
+            uint64_t wanted = first <= source && source < first + count, eight;
+            char *to = (char *)memcpy(record, &number, sizeof number) + sizeof number;
+            int choice = 0;
+            for (Bytes some; bytes == 1 && choice + 8 <= top_k; choice += 8, at += 8, to += sizeof(Targets)) {
+                memcpy(&some, at, sizeof some);
+                Targets wide = __builtin_convertvector(some, Targets);
+                Bytes hits = (Bytes)(some - (uint8_t)first < (uint8_t)count);
+                memcpy(to, &wide, sizeof wide), memcpy(&eight, &hits, sizeof eight);
+                wanted |= eight;
+            }
+            for (; choice < top_k; choice++, at += bytes, to += sizeof(uint16_t)) {
+                int64_t target = load(at, bytes, false);
+                store(to, sizeof(uint16_t), target);
+                wanted |= (uint16_t)(target - first) < count;
+            }
+            record += (wanted != 0) * stride; /* a branch would often be guessed wrong */
+        }
+    }
 }
