@@ -21,12 +21,12 @@ from timeweave.testbed import api
 LONGEST_S = 3600
 
 
-def launch(module: str, topology: Topology, slowdown: float) -> Any:
+def launch(module: str, topology: Topology, slowdown: float = 1, shaped: bool = True) -> Any:
     """What the ranks `report`. They get this process's arguments."""
     with tempfile.TemporaryDirectory() as folder:
         path = Path(folder, "report.json")
         command = [sys.executable, "-m", module, *sys.argv[1:], f"--as-rank={path}"]
-        with api.up(topology, Path(folder, "state"), slowdown=slowdown) as bed:
+        with api.up(topology, Path(folder, "state"), slowdown=slowdown, shaped=shaped) as bed:
             env = {"OMP_NUM_THREADS": "1", "TIMEWEAVE_TIMEOUT_S": str(AMPLE_S)}
             if any(bed.launch(command, env=env).wait(LONGEST_S).values()):
                 raise click.ClickException("a rank failed")
