@@ -1,11 +1,15 @@
 """`combine(reproducible=True)` adds each token's terms in rank order, so no schedule matters."""
 
+from functools import reduce
+
 import numpy as np
 import pytest
 
 from tests.client.ranks import Job, everywhere, same_bits, succeed, values
-from tests.client.test_experts import BFLOAT16, EXPERTS, RANKS, bed, draw, pytestmark  # noqa: F401
+from tests.client.test_experts import BFLOAT16, EXPERTS, RANKS, bed, draw, fetch, pytestmark  # noqa: F401
+from tests.waiting import eventually
 from timeweave import CollectiveError
+from timeweave.client.experts.calls import TokenCalls
 
 
 def in_rank_order(given, wide):
@@ -41,6 +45,37 @@ def test_the_bits_are_those_of_rank_order(bed, ranks, per_host, dtype, wide):  #
             given = draw(step, tokens, dtype)  # the first has a step more for its routing
             found = np.concatenate([each for own in succeed(call, groups) for each in own])
             assert same_bits(found, in_rank_order(given, wide))
+
+
+@pytest.mark.parametrize("ranks", [[2] * 4, RANKS], ids=["on their hosts", "moved"])
+def test_sums_by_teams_have_the_same_bits_on_any_hosts_and_rule(bed, ranks):  # noqa: F811
+    teams, given = ((0, 1), (2, 3), (4, 5), (6, 7)), draw(4)
+    x, ids = np.concatenate(given.x), np.concatenate(given.ids)
+    gains = 1.7 ** np.arange(8, dtype=np.float32)
+    terms = [
+        (x * gains[r] * (ids // 3 == r).any(axis=1)[:, None]).astype(x.dtype) for r in range(8)
+    ]
+    pairs = np.reshape(terms, (4, 2, *x.shape)).astype(np.float32).sum(axis=1)
+
+    def right(rank):
+        others = np.delete(pairs, rank // 2, axis=0).astype(x.dtype).astype(np.float32)
+        sums = reduce(np.add, others, pairs[rank // 2]).astype(x.dtype)
+        return np.split(sums, np.cumsum([*map(len, given.x)]))[rank]
+
+    def call(group):
+        rows, *_, handle = group.dispatch(given.x[group.rank], given.ids[group.rank], None, EXPERTS)
+        options = handle, None, False, True, "", teams
+        results = (rows * gains[group.rank]).astype(x.dtype)
+        sums = group._tokens.call(TokenCalls.combine, results, *options)
+        assert np.array_equal(sums, right(group.rank))
+        return handle.receipt
+
+    def has_met_relays():
+        workload = fetch(bed, succeed(call, groups)[0].version).workload
+        return ranks is RANKS or len(set(workload.domains)) < len(ranks)
+
+    with Job(bed, ranks).groups() as groups:
+        eventually(has_met_relays, timeout_s=60)
 
 
 def test_ranks_that_disagree_are_named(bed):  # noqa: F811

@@ -7,7 +7,7 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from tests.simulation.experts import token_words, whole_routing
+from tests.simulation.experts import routing_of, token_words, whole_routing
 from timeweave.client.experts.reference import on_trees
 from timeweave.errors import InputError, TimeweaveError
 from timeweave.model.routing import NO_TOKEN, Routing
@@ -185,7 +185,7 @@ def test_sums_wait_inside_a_small_buffer(seed):
 
 def small_call(word=0, value=8, lengths=(8, 24)):
     """Three tokens, all for the first of two ranks."""
-    words = Routing.whole(4, 6, [1, 2], np.zeros((3, 2), int)).encode(8, 0)
+    words = routing_of(4, 6, [1, 2], np.zeros((3, 2), int)).encode(8, 0)
     words[word] = value
     return TokenCall([words], [0, 1, 2], lengths)
 

@@ -18,6 +18,13 @@ EXPERTS = Experts(64, 4, 24, 256)
 SIDE_BYTES = 12
 
 
+def routing_of(experts: int, busiest: int, tokens: list[int], targets: np.ndarray) -> Routing:
+    """With every token's record, so it serves any host."""
+    routing = Routing.blank(experts, targets.shape[1], busiest, tokens, len(targets))
+    routing.records["number"], routing.records["targets"] = np.arange(len(targets)), targets
+    return routing
+
+
 def with_experts(workload: Workload, seed: int) -> Workload:
     """With domains drawn at random, since any valid rule must work. Most tokens are relayed."""
     hosts = list(workload.hosts)
@@ -43,7 +50,7 @@ def whole_routing(ranks: np.ndarray, tokens: np.ndarray, ids: np.ndarray) -> Rou
     wants = np.zeros((size, len(ranks)), int)
     np.add.at(wants, sources, wanted.any(axis=1))
     busiest = busiest_host(wants, np.cumsum([0, *ranks]))
-    return Routing.whole(size, busiest, tokens.tolist(), ids % (size + 1))
+    return routing_of(size, busiest, tokens.tolist(), ids % (size + 1))
 
 
 def token_words(routing: np.ndarray, sides: list[bytes]) -> list[np.ndarray]:

@@ -16,12 +16,17 @@ def test_every_sum_is_in_rank_order_wherever_the_ranks_are(tmp_path):
 JOB = """
 import torch, torch.distributed as dist
 from timeweave.client.torch.elastic import Job
+from timeweave.client.torch.experts import combine, dispatch
 with Job() as job:
     terms, total = torch.randn(4, 1 << 18, generator=torch.manual_seed(0)), torch.zeros(1 << 18)
     for step in job.steps(3, replicated={"total": total}, trial_steps=[1]):
         dist.all_reduce(own := terms[dist.get_rank()].clone())
         assert own.equal((terms[0] + terms[1]) + (terms[2] + terms[3]))
         total += own
+        ids, rank = torch.arange(4).repeat(64, 1), dist.get_rank()
+        route = dispatch(torch.ones(64, 1), ids, ids.float(), num_experts=4)[3]
+        sums = combine(terms[rank].view(256, -1), route)
+        assert sums.equal(own.view(4, 64, -1)[rank])
 """
 
 

@@ -19,6 +19,7 @@ MAX_RANKS = 65_535
 TARGET = np.dtype(np.uint16)  # a rank, or the number of ranks for none
 NO_TOKEN = 1 << 31  # a record with this bit in its number is skipped
 ROUTED_AT = ", routed at step "  # in a call's label, before the number that tells handles apart
+BY_HOST = "by host"  # the op of a combine that passes no relay, so that no rule changes its bits
 _HEAD = 6
 
 
@@ -61,13 +62,6 @@ class Routing:
         words = empty(len(head) + -(-count * record_type(top_k).itemsize // 8), np.dtype(np.int64))
         words[: len(head)] = head
         return Routing(words, len(tokens))
-
-    @staticmethod
-    def whole(experts: int, busiest: int, tokens: list[int], targets: np.ndarray) -> Routing:
-        """With every token's record, so it serves any host."""
-        routing = Routing.blank(experts, targets.shape[1], busiest, tokens, len(targets))
-        routing.records["number"], routing.records["targets"] = np.arange(len(targets)), targets
-        return routing
 
     def encode(self, row_bytes: int, side_bytes: int) -> np.ndarray:
         """Its own words, with the size of a row and of what travels beside it."""

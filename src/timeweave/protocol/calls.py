@@ -164,7 +164,7 @@ class HostCall:
             words = [np.zeros(0, np.int64) if c.counts is None else c.counts for c in ranks]
             dtype = first.dtype if first.collective == "combine" else ""
             lengths = [len(buffer) for buffer in self.data + self.out]
-            self.tokens = TokenCall(words, roster.firsts, lengths, dtype, first.label)
+            self.tokens = TokenCall(words, roster.firsts, lengths, dtype, first.label, first.op)
             self.collective = "all-to-all"
             self.size, self.key = self.tokens.size, self.tokens.key
         elif first.counts is None:

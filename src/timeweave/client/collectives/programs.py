@@ -55,6 +55,7 @@ class TokenStep:
     sides: list[np.ndarray]  # the bytes that travel beside each rank's tokens, if any
     label: str
     then: Callable[[], None]
+    op: str = ""
 
 
 @dataclass(slots=True)
@@ -312,7 +313,7 @@ class Compiler:
         for region, start, side in zip(words, starts, step.sides, strict=True):
             if side.size:
                 region.array[start : start + side.size] = side.reshape(-1)
-        self._step(step.kind, self._inputs(), self._outputs(), words)
+        self._step(step.kind, self._inputs(), self._outputs(), words, step.op)
         self.program.finish = step.then
 
     def return_terms(self, step: TermStep) -> None:

@@ -10,7 +10,7 @@ import zlib
 from collections.abc import Callable, Generator, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache, partial
-from itertools import repeat
+from itertools import groupby, repeat
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -30,16 +30,18 @@ from timeweave.client.experts.rows import (
     Grouping,
     Kind,
     Packing,
+    Teams,
     add_terms,
     as_rows,
     contribute,
     sum_type,
+    turns_of,
 )
 from timeweave.client.messages.route import without_reform
 from timeweave.client.session.pending import Pending, Receipt, joined
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 from timeweave.model.documents import require
-from timeweave.model.routing import MAX_ROW_BYTES, ROUTED_AT, TokenKind
+from timeweave.model.routing import BY_HOST, MAX_ROW_BYTES, ROUTED_AT, TokenKind
 from timeweave.protocol.sums import StandardFloats
 
 MAX_LABEL = 100  # characters for the rows; the agents take 200 in all
@@ -145,6 +147,8 @@ class TokenCalls:
     def __init__(self, calls: Calls, hosts: tuple[str, ...], ranks: tuple[int, ...]) -> None:
         self._calls, self._size, self._ranks = calls, len(hosts), ranks
         self._router, self._leases = Router(hosts, ranks), Leases()
+        self._everyone = tuple(range(self._size))
+        self._by_host = tuple(tuple(own) for _, own in groupby(self._everyone, hosts.__getitem__))
         self._numbers = np.arange(self._size, dtype=np.int64)
         self._dispatches = 0  # that have had a routing of their own
         self.routing: Pending | None = None  # it ends once the latest dispatch in flight is routed
@@ -264,7 +268,9 @@ class TokenCalls:
         wide: bool,
         reproducible: Any,
         purpose: str = "",
+        teams: Teams = (),
     ) -> Steps:
+        """With `teams`, a reproducible one that is not short adds each team's terms first."""
         yield from ()  # it has no routing steps
         self._check(handle)
         count, routed, size = len(self._ranks), handle.routed, self._size
@@ -279,7 +285,12 @@ class TokenCalls:
                 contribute(term, own, factors[index] if factors else None, handle.groupings[index])
 
         outcome.handle, is_float = handle, dtype.kind not in "iu"  # integers agree in any order
-        order, is_ordered = sum_order(reproducible), is_float and bool(reproducible)
+        is_ordered = is_float and bool(reproducible)
+        is_by_teams = bool(teams) and is_ordered and not is_short
+        if is_by_teams:
+            label += ", by teams"
+        else:
+            teams = (tuple(sum_order(reproducible)) or self._everyone,)
         if is_short and routed.places is not None:
             datas, outs = [], []
             for own, places in zip(terms, routed.places, strict=True):
@@ -287,21 +298,26 @@ class TokenCalls:
                 datas[-1][places] = own  # each term is where its token was in the dispatch
                 outs.append(np.empty(datas[-1].shape, like.dtype))
             starts = repeat(self._numbers * routed.most)
-            outcome.make = partial(self._summed, handle, outs, dtype, order, starts, True)
+            outcome.make = partial(self._summed, handle, outs, dtype, teams, starts, True)
             label = "reproducible " * is_ordered + f"combine of {label}"
             label = _short_label(label, self._age(handle), purpose)
             return Request(Compiler.return_rows, outs, datas, (label,))
-        if is_ordered or (is_short and is_float):
+        is_by_host = is_by_teams and teams == self._by_host  # then the agents add in that very way
+        if (is_ordered and not is_by_host) or (is_short and is_float):
             expected = np.array([*map(self._router.wants, routed.targets)], np.int64)
-            outs = self._lease_rows(expected.sum(axis=1).tolist(), like)
+            counts, top_k = expected.sum(axis=1).tolist(), routed.targets[0].shape[1]
+            outs = self._lease_rows([each + top_k for each in counts], like)
             firsts = expected.cumsum(axis=1) - expected
-            finish = partial(self._summed, handle, outs, dtype, order, firsts, False)
+            finish = partial(self._summed, handle, outs, dtype, teams, firsts, False)
             ending = _ending(outcome, handle, f"reproducible combine of {label}", purpose, finish)
             back = TermStep(np.array(routed.sources) * width, expected * width, *ending)
+            outs = [out[:-top_k] for out in outs]
             return Request(Compiler.return_terms, outs, terms, (back,))
         outs = self._lease_rows(handle.token_counts, like)
         ending = _ending(outcome, handle, label, purpose, partial(_rounded, handle, outs, dtype))
-        step = _token_step(handle, "combine", row_bytes, [ABSENT] * count, *ending)
+        step = _token_step(
+            handle, "combine", row_bytes, [ABSENT] * count, *ending, BY_HOST * is_by_host
+        )
         return Request(Compiler.move_tokens, outs, terms, (step,))
 
     def _summed(
@@ -309,15 +325,14 @@ class TokenCalls:
         handle: Handle,
         outs: Arrays,
         dtype: np.dtype,
-        order: Sequence[int],
+        teams: Teams,
         starts: Iterable[np.ndarray],
         is_spread: bool,
     ) -> Any:
         sums = self._empty_rows(handle.token_counts, outs[0])
-        for out, terms, targets, own in zip(
-            sums, outs, handle.routed.targets, starts, strict=False
-        ):
-            add_terms(out, terms, targets, order, own.copy(), is_spread)
+        parts = zip(sums, outs, handle.routed.targets, self._ranks, starts, strict=False)
+        for out, terms, targets, rank, own in parts:
+            add_terms(out, terms, targets, turns_of(teams, rank), own.copy(), is_spread)
         return _rounded(handle, sums, dtype)
 
     def _age(self, handle: Handle | None) -> int:

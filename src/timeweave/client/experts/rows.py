@@ -16,6 +16,7 @@ from timeweave.pump.library import native as pump
 from timeweave.pump.tables import TYPES
 
 Kind = tuple[int, np.dtype]  # of a part's rows: their width, which is 0 if it is absent, and type
+Teams = tuple[tuple[int, ...], ...]  # all ranks, each once
 
 ABSENT = np.empty((0, 0), np.uint8)
 _WEIGH = ctypes.cast(pump.pump_weigh, ctypes.c_void_p)
@@ -56,21 +57,27 @@ def add_terms(
     sums: np.ndarray,
     terms: np.ndarray,
     targets: np.ndarray,
-    order: Sequence[int],
+    turns: np.ndarray,
     starts: np.ndarray,
     is_spread: bool,
 ) -> None:
-    """Each token's terms from its `targets`, added in this order of the ranks and rounded once.
+    """Each token's terms from its `targets`, added as `turns_of` has said.
 
     Each rank's terms begin at its row in `starts`. If they are spread, every token has a row there.
+    For teams, `terms` must end with a spare row for each of a token's choices.
     """
-    kind, turns = _type_number(terms.dtype), _turns(order, len(starts))
-    native.add_terms(_WEIGH, kind, sums, terms, targets, turns, starts, is_spread)
+    native.add_terms(
+        _WEIGH, _type_number(terms.dtype), sums, terms, targets, turns, starts, is_spread
+    )
 
 
-@lru_cache(64)
-def _turns(order: Sequence[int], size: int) -> np.ndarray:
-    return np.argsort(order or range(size)).astype(np.int64)
+@lru_cache(256)
+def turns_of(teams: Teams, rank: int) -> np.ndarray:
+    """For a token of this rank. As a host does, it adds its own team's terms, then others' sums."""
+    teams = tuple(sorted(teams, key=lambda team: rank not in team))
+    numbers = np.arange(len(teams)).repeat([*map(len, teams)])
+    turns = np.argsort(np.concatenate(teams))
+    return np.column_stack([turns, numbers[turns]]).astype(np.int64)
 
 
 @lru_cache(64)

@@ -52,37 +52,59 @@ API void unpack(Object *lines_, Object *places_, Object *first, Object *second, 
     }
 }
 
-/* Each token's terms, one from each of its `targets`, added in the order of those ranks' `turns`.
- * A rank's terms start at its row in `next`. If they are `spread`, there is a row for every token.
+typedef struct {
+    __typeof__(pump_weigh) *weigh;
+    int type;
+    Matrix terms;
+} Adder;
+
+static void add(const Adder *adder, Place *places, int count, char *sum) {
+    const Matrix *terms = &adder->terms;
+    places[count - 1] &= ~(Place)MORE;
+    adder->weigh(adder->type, false, terms->columns, places, count, (uint8_t *)terms->start, terms->row_stride, NULL,
+                 (uint8_t *)sum);
+}
+
+/* Each token's terms, one from each of its `targets`. A rank's start at its row in `next`. If they are
+ * `spread`, it has a row for every token. `turns` has each rank's turn, and its team.
+ * Team 0's terms are added as they are. Another team's are summed first, in one of the last rows.
  */
 API void add_terms(__typeof__(pump_weigh) *weigh, int type, Object *sums_, Object *terms_, Object *targets_,
                    Object *turns_, Object *next_, int spread) {
     bool failed = false;
-    Matrix sums = matrix(sums_, &failed), terms = matrix(terms_, &failed), targets = matrix(targets_, &failed);
-    Matrix turns = matrix(turns_, &failed);
-    int64_t *next = (int64_t *)matrix(next_, &failed).start, *turn = (int64_t *)turns.start;
+    Adder adder = {weigh, type, matrix(terms_, &failed)};
+    Matrix sums = matrix(sums_, &failed), targets = matrix(targets_, &failed), turns = matrix(turns_, &failed);
+    int64_t *next = (int64_t *)matrix(next_, &failed).start;
+    const struct { int64_t turn, team; } *of = (void *)turns.start;
     if (failed) return;
     void *thread = sums.rows * row_bytes(&sums) >= LONG_BYTES ? PyEval_SaveThread() : NULL;
     fenv_t before;
     fegetenv(&before), fesetenv(FE_DFL_ENV); /* as `StandardFloats` does */
     for (int64_t token = 0; token < targets.rows; token++) {
         uint16_t ranks[MAX_TERMS];
-        Place places[MAX_TERMS];
-        int count = 0;
+        int count = 0, length = 0, first = 0; /* the last two are in `places` */
         for (int64_t choice = 0; choice < targets.columns; choice++) {
             uint16_t rank = *(uint16_t *)cell(&targets, token, choice);
             if (rank == turns.rows) continue;
             int at = 0;
-            while (at < count && turn[ranks[at]] < turn[rank]) at++;
+            while (at < count && of[ranks[at]].turn < of[rank].turn) at++;
             if (at < count && ranks[at] == rank) continue;
             memmove(ranks + at + 1, ranks + at, (size_t)(count++ - at) * sizeof *ranks);
             ranks[at] = rank;
         }
-        for (int i = 0; i < count; i++)
-            places[i] = (Place)(2 * (spread ? next[ranks[i]] + token : next[ranks[i]]++) + (i + 1 < count));
-        uint8_t *sum = (uint8_t *)cell(&sums, token, 0);
-        if (count) weigh(type, false, sums.columns, places, count, (uint8_t *)terms.start, terms.row_stride, NULL, sum);
-        else memset(sum, 0, (size_t)row_bytes(&sums));
+        Place places[MAX_TERMS];
+        for (int64_t i = 0, spare = adder.terms.rows; i < count; i++) {
+            int64_t team = of[ranks[i]].team;
+            places[length++] = (Place)(2 * (spread ? next[ranks[i]] + token : next[ranks[i]]++) + MORE);
+            if (i + 1 < count && of[ranks[i + 1]].team == team) continue;
+            if (team) {
+                add(&adder, places + first, length - first, cell(&adder.terms, --spare, 0));
+                places[first] = (Place)(2 * spare + MORE), length = first + 1;
+            }
+            first = length;
+        }
+        if (length) add(&adder, places, length, cell(&sums, token, 0));
+        else memset(cell(&sums, token, 0), 0, (size_t)row_bytes(&sums));
     }
     fesetenv(&before);
     if (thread) PyEval_RestoreThread(thread);

@@ -19,7 +19,7 @@ from timeweave.client.experts.handle import Handle
 from timeweave.client.experts.rows import Grouping
 from timeweave.client.experts.starting import STEPS_IN_FLIGHT, PendingTokens
 from timeweave.client.group import Group
-from timeweave.client.torch.backend import shared, terms
+from timeweave.client.torch.backend import host_sums, shared, terms
 from timeweave.client.torch.backend.collectives import Collectives, Part
 from timeweave.client.torch.backend.runner import Runner
 from timeweave.client.torch.backend.tensors import view
@@ -155,11 +155,12 @@ def combining(
     """It gives the sums."""
     if is_ordered := terms.must_be_ordered([results]):
         purpose = ", ".join(filter(None, (purpose, terms.DETERMINISTIC)))
-    order = is_ordered and runner.calls.rank_order
+    order, teams = is_ordered and runner.calls.rank_order, host_sums.teams_of(runner.global_ranks)
+    places = tuple(tuple(map(runner.calls.place, team)) for team in teams)
 
     def arguments(datas: Tensors) -> tuple[Any, ...]:
         factors = view(datas[1]) if datas[1:] else None
-        return _rows(datas[0]), handle, factors, wide, order, purpose
+        return _rows(datas[0]), handle, factors, wide, order, purpose, places
 
     datas = [results] if weights is None else [results, weights]
     into = None if into is None else fixed(into)

@@ -11,7 +11,7 @@ from xxhash import xxh3_64_intdigest
 
 from timeweave.model.documents import require
 from timeweave.model.experts import Experts
-from timeweave.model.routing import Routing
+from timeweave.model.routing import BY_HOST, Routing
 
 _KEY = "all-to-all of tokens "
 LEAST_ROW_BYTES = 256  # a smaller row costs a host about as much, and is planned for as this
@@ -27,11 +27,13 @@ class TokenCall:
         lengths: Sequence[int],
         dtype: str = "",
         label: str = "",
+        op: str = "",
     ) -> None:
         """Each of the host's ranks gives words: the first rank's start with the routing, and the
         rest are its own tokens' sides. `lengths` are those of the inputs, and then of the outputs.
         """
         self.firsts, self.lengths, self.dtype = firsts, lengths, dtype
+        self.is_by_host = op == BY_HOST
         self.salt = xxh3_64_intdigest(label.encode()) >> 1  # it names the step of the routing
         routing = self.routing = Routing(words[0], firsts[-1])
         self.sides = [each.view(np.uint8).data for each in (words[0][routing.length :], *words[1:])]

@@ -85,7 +85,8 @@ def _tables(call: HostCall, part: Slice, number: int, rings: Rings) -> Tables:
         raise TimeweaveError(f"version {summary.version} has no rule for these hosts' tokens")
     sizes_bytes = frame_bytes_for(call, summary), summary.sum_room_bytes
     instalment = instalments(call.tokens)[number]
-    program, ring_bytes = lay_out(call.tokens, me, summary.domains, *sizes_bytes, instalment)
+    domains = range(hosts) if call.tokens.is_by_host else summary.domains
+    program, ring_bytes = lay_out(call.tokens, me, domains, *sizes_bytes, instalment)
     sent = program.sends
     received = program.rows[len(sent) :][: np.count_nonzero(program.rows["kind"] == RECEIVE)]
     if (paths := _paths.get(part)) is None:
