@@ -22,7 +22,7 @@ from timeweave.agent.line import Line
 from timeweave.agent.presence import Reporter
 from timeweave.agent.relay import Relay
 from timeweave.agent.sockets import accept_forever
-from timeweave.agent.sounding import Soundings
+from timeweave.agent.sounding import Questions, Soundings
 from timeweave.errors import InputError, TimeweaveError, Unavailable
 from timeweave.model.membership import Membership
 from timeweave.protocol.agree.limits import RETIRE_WAIT_S
@@ -70,7 +70,8 @@ class Door:
         heirs = cache / f"clients-{state.key(f'clients of {host}').hex()[:16]}"
         self.grants = HeldGrants(line, host, self._end_revoked)
         self.relay = Relay(line, self._granted_token, self.grants.allows)
-        self._questions: set[asyncio.Task[None]] = set()  # the loop keeps no task alive
+        self.questions = Questions(self)
+        self._tasks: set[asyncio.Task[None]] = set()  # the loop keeps no task alive
         self.reporter = Reporter(host, line, heirs, self.connections)
         self._interrupted_s = -inf
         self.stopping = ""  # why, once it is
@@ -131,8 +132,8 @@ class Door:
                 await asyncio.sleep(MAX_PAUSE_S)
             then(membership)
 
-        self._questions.add(task := asyncio.create_task(ask()))
-        task.add_done_callback(self._questions.discard)
+        self._tasks.add(task := asyncio.create_task(ask()))
+        task.add_done_callback(self._tasks.discard)
 
     def _granted_token(self, secret: str) -> str:
         """Empty for the administrator's."""

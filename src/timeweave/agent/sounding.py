@@ -11,10 +11,13 @@ from timeweave.errors import TimeweaveError
 from timeweave.model.membership import Member, Membership
 from timeweave.protocol.liveness.contact import ContactTest
 from timeweave.protocol.node import Node
-from timeweave.remote.rendezvous import Anchor, Contact
+from timeweave.remote.rendezvous import Anchor, Contact, Join
 
 WAIT_S = 0.3  # for an answer, before the client is told that there is none yet
 LOOK_S = 0.005
+
+Listener = Callable[[bool | None], object]
+_Question = tuple[str, int, Anchor]  # the group, and the generation that its ranks were last in
 
 
 class Host(Protocol):
@@ -31,19 +34,14 @@ class Sounding:
         self._is_here = anchor.host == door.node.site.host
         self._start = asyncio.create_task(self._begin())
         self._since_s = asyncio.get_running_loop().time()
-        self._telling: asyncio.Task[None] | None = None
 
-    def tell(self, listener: Callable[[bool | None], object]) -> None:
+    async def tell(self, listener: Listener) -> None:
         """As soon as it is reached, or after WAIT_S."""
-
-        async def wait() -> None:
-            loop = asyncio.get_running_loop()
-            until_s = loop.time() + WAIT_S
-            while not self._reached and loop.time() < until_s:
-                await asyncio.sleep(LOOK_S)
-            listener(self._reached)
-
-        self._telling = asyncio.create_task(wait())
+        loop = asyncio.get_running_loop()
+        until_s = loop.time() + WAIT_S
+        while not self._reached and loop.time() < until_s:
+            await asyncio.sleep(LOOK_S)
+        listener(self._reached)
 
     def look(self) -> Contact:
         """Once it has been reached, the next try begins."""
@@ -57,8 +55,7 @@ class Sounding:
         return contact
 
     def close(self) -> None:
-        for task in filter(None, (self._start, self._telling)):
-            task.cancel()
+        self._start.cancel()
         if test := self._test:
             self._test = None
             test.close()
@@ -79,6 +76,43 @@ class Sounding:
         host, incarnation, survivors, *_ = self.anchor
         silence_s = self.anchor.silence_s
         self._test = self._door.node.test_contact((host, incarnation), survivors, silence_s)
+
+
+class Questions:
+    """A reform's, which each of the host's ranks brings. One try answers them all.
+
+    A second would have to wait for the first's next ping, and so hold its rank up.
+    """
+
+    def __init__(self, door: Host) -> None:
+        self._door = door
+        self._open: dict[_Question, tuple[Sounding, set[object]]] = {}  # with those who ask
+        self._asking: dict[object, tuple[_Question, asyncio.Task[None]]] = {}
+
+    def ask(self, client: object, request: Join | None, listener: Listener) -> None:
+        """Try to reach the request's anchor, if it has one, for as long as requests name it."""
+        if not (request and request.anchor):
+            self.forget(client)
+            listener(None)
+            return
+        question = request.group, request.generation, request.anchor
+        if client in self._asking and self._asking[client][0] != question:
+            self.forget(client)
+        if question not in self._open:
+            self._open[question] = Sounding(self._door, request.anchor), set()
+        sounding, clients = self._open[question]
+        clients.add(client)
+        self._asking[client] = question, asyncio.create_task(sounding.tell(listener))
+
+    def forget(self, client: object) -> None:
+        if client in self._asking:
+            question, telling = self._asking.pop(client)
+            telling.cancel()
+            sounding, clients = self._open[question]
+            clients.remove(client)
+            if not clients:
+                del self._open[question]
+                sounding.close()
 
 
 class Soundings:
