@@ -5,9 +5,15 @@ from math import inf
 import pytest
 from msgspec.structs import replace
 
-from timeweave.control.groups.membership.reachability import PATIENCE_S, QUIET_S, Asking, Muster
+from timeweave.control.groups.membership.reachability import (
+    GUESS_S,
+    PATIENCE_S,
+    QUIET_S,
+    Asking,
+    Muster,
+)
 from timeweave.remote.release import PROTOCOL
-from timeweave.remote.rendezvous import Join
+from timeweave.remote.rendezvous import Anchor, Join
 
 JOINS = [Join("j", "g", f"t{i}", f"h{i}", 1, (i,), 5, 0, protocol=PROTOCOL) for i in range(5)]
 
@@ -28,6 +34,33 @@ def settle(sides, blamed=(), silent=()):
         ]
         now_s += 0.5
         assert now_s < PATIENCE_S
+
+
+def guessing(joins, cut_off=""):
+    answers = (
+        replace(it, anchor=Anchor("h0", 1), reaches_anchor=it.host != cut_off or None)
+        for it in joins
+    )
+    return [Asking(join, 0.0, 0.0) for join in answers]
+
+
+def test_hosts_that_come_with_their_answers_are_not_asked():
+    muster, came = Muster({1}), guessing(JOINS)
+    assert muster.contacts(JOINS[1:], came[1:], (), 0.1) is None and not muster.anchor
+    assert len(muster.contacts(JOINS, came, (), 0.2).reached) == 5
+    assert not any(muster.has_question_for(it.join) for it in came)
+
+
+def test_a_host_that_does_not_reach_its_guess_is_asked_and_awaited():
+    muster, came = Muster({1}), guessing(JOINS, cut_off="h3")
+    assert muster.contacts(JOINS, came, (), 0.1) is None
+    assert [it.join.host for it in came if muster.has_question_for(it.join)] == ["h3"]
+
+
+def test_a_guess_that_does_not_come_gives_way():
+    muster, came = Muster({1}), guessing(JOINS[1:])
+    assert muster.contacts(JOINS[1:], came, (), GUESS_S) is None and muster.anchor.host == "h1"
+    assert all(muster.has_question_for(it.join) for it in came)
 
 
 def test_a_host_that_nobody_blames_is_found_to_be_cut_off():

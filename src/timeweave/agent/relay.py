@@ -12,6 +12,8 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
+from cachetools import TTLCache
+from msgspec.structs import replace
 
 from timeweave.agent.line import Line
 from timeweave.agent.sockets import GREETING_WAIT_S
@@ -32,6 +34,7 @@ from timeweave.remote.rendezvous import POLL_S
 
 GATHER_S = 0.005  # for the host's other ranks, which are usually about to ask too
 MAX_TIMEOUT_S = 60.0
+INQUIRIES, INQUIRY_S = 256, 1.0  # whose answers serve the host's other ranks, and for how long
 BATCH_BYTES = 4 << 20  # with one more request, it must fit in a frame
 
 
@@ -39,6 +42,7 @@ class _Sort(msgspec.Struct, frozen=True):
     """As much of a Join as decides how long the leader holds it."""
 
     group: str
+    generation: int = -1
     ready: bool = True
     resuming: bool = False
     withdrawn: bool = False
@@ -70,6 +74,8 @@ class Relay:
         self._line, self._granted_token, self._allows = line, granted_token, allows
         self.callers: dict[_Caller, None] = {}
         self._gathered: dict[_Key, list[_Errand]] = {}
+        self._inquiries: TTLCache[_Key, asyncio.Future[Reply]]
+        self._inquiries = TTLCache(INQUIRIES, INQUIRY_S, lambda: asyncio.get_running_loop().time())
         self._held_until_s: dict[_Key, float] = {}
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -86,7 +92,23 @@ class Relay:
             key = token, msgspec.json.decode(request, type=_Sort)
         except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
             raise InputError(f"not a request to join a group: {error}") from None
-        loop = asyncio.get_running_loop()
+        if not key[1].inquiry:
+            return self._gather(
+                key[0], replace(key[1], generation=-1), request, timeout_s, has_left
+            )
+        if key not in self._inquiries:  # a death makes every rank of every host ask the same
+            self._inquiries[key] = self._gather(*key, request, timeout_s, bool)
+        return asyncio.shield(self._inquiries[key])
+
+    def _gather(
+        self,
+        token: str,
+        sort: _Sort,
+        request: bytes,
+        timeout_s: float,
+        has_left: Callable[[], bool],
+    ) -> asyncio.Future[Reply]:
+        key, loop = (token, sort), asyncio.get_running_loop()
         if key not in self._gathered:
             loop.call_later(GATHER_S, self._send_gathered, key)
         errand = _Errand(request, timeout_s, loop.create_future(), has_left)

@@ -12,6 +12,7 @@ from timeweave.agent import sockets, surveyor
 from timeweave.pump.pump import Lane, Pump
 
 REDIAL_S = 0.05
+RECHECK_S = 0.01  # after a refusal. A dead host's whole job waits for the last of them
 REFUSALS = 4  # in a row that prove a death: a stray reset on the way looks like one
 
 
@@ -56,7 +57,8 @@ class Transport:
                 return
             self._refusals[lane] = trips_s
         if cause in (errno.ECONNREFUSED, errno.ECONNRESET, errno.EPIPE):
-            self._loop.call_later(REDIAL_S, self._pump.open, lane)  # refusals tell of a death
+            wait_s = RECHECK_S if cause == errno.ECONNREFUSED else REDIAL_S
+            self._loop.call_later(wait_s, self._pump.open, lane)  # refusals tell of a death
 
     def output(self, handle: int) -> None:
         raise AssertionError("an agent has no connections in memory")

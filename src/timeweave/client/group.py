@@ -639,7 +639,8 @@ class Group:
             questions=questions + pairs.questions(),
             **options,
         )
-        return self._joiner.join(request)
+        anchor = old.seat.likely_anchor(request.unreachable)
+        return self._joiner.join(msgspec.structs.replace(request, anchor=anchor))
 
     def _frozen_ranks(self) -> tuple[int, ...]:
         """As its own error says, or that of a subgroup."""

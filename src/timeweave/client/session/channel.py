@@ -732,7 +732,7 @@ class Channel:
         # The word of a restart does not reach a host that is cut off meanwhile.
         is_pressed = self.ledger.open and self._deadline.is_due(2 * GREETING_S)
         may_ask = not (self._wishes.reason or is_pressed)
-        if verdict.agent_gone and may_ask and self.seat.has_missed_a_restart():
+        if verdict.agent_gone and may_ask and self.seat.has_missed_a_restart(verdict.cause):
             return True
         if not self.is_new_subgroup:
             return False

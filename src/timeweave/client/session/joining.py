@@ -25,7 +25,16 @@ from timeweave.errors import (
 from timeweave.model.cause import Cause
 from timeweave.model.custody import Custody
 from timeweave.model.membership import Departure, Membership
-from timeweave.remote.rendezvous import POLL_S, Answer, Awaited, Join, name_ranks, shorten
+from timeweave.remote.rendezvous import (
+    MAX_UNASKED_HOSTS,
+    POLL_S,
+    Anchor,
+    Answer,
+    Awaited,
+    Join,
+    name_ranks,
+    shorten,
+)
 from timeweave.signals import raise_if_handlers
 
 DECISION_S = 10.0  # a member's time for the grace and a failover, beyond its wait for others
@@ -84,7 +93,7 @@ class Joiner:
             self._attempt = request.ticket, request.incarnation
         start_s, self._has_asked = time.monotonic(), True
         deadline = math.inf if stop else start_s + request.patience_s
-        try_s = request.patience_s + DECISION_S
+        try_s, guess = request.patience_s + DECISION_S, request.anchor
         request = replace(request, process=this_process(), protocol=ipc.PROTOCOL)
         agent, self._agent, answer, rejoining = self._agent, None, Answer(), self.rejoining
         self._away_until_s, self._silent_s = start_s + AWAY_S * request.resuming, math.inf
@@ -141,7 +150,8 @@ class Joiner:
                     if answer.final or leaving:
                         self._attempt = ("", 0)
                     self._note_missing(answer)
-                    request = replace(request, anchor=answer.anchor, reaches_anchor=None)
+                    anchor = answer.anchor or (guess if request.anchor is guess else None)
+                    request = replace(request, anchor=anchor, reaches_anchor=None)
                     if not leaving:
                         self.waiting = answer.waiting
                     if not stop:
@@ -327,6 +337,14 @@ class Seat:
         fields["epoch"] = self.first.epoch
         return replace(self._request, generation=generation, patience_s=patience_s, **fields)
 
+    def likely_anchor(self, unreachable: tuple[str, ...]) -> Anchor | None:
+        """For a wide group's reform, whose ranks then come with their answers and ask only once."""
+        its, lost = self.membership, {*unreachable, *(self.cause.hosts if self.cause else ())}
+        first = next((it for it in its.members if it.host not in lost), None)
+        if not (first and lost) or len(its.members) <= MAX_UNASKED_HOSTS:
+            return None
+        return Anchor(first.host, first.incarnation, silence_s=its.silence_s)
+
     def show_life(
         self,
         failure: str | None,
@@ -341,8 +359,9 @@ class Seat:
         self.is_left_out = self._joiner.answer.left_out
         return is_in_time, self._joiner.answer.unmade
 
-    def has_missed_a_restart(self) -> bool:
-        agents = tuple(member.incarnation for member in self.membership.members)
+    def has_missed_a_restart(self, death: Cause | None) -> bool:
+        members, hosts = self.membership.members, death.hosts if death else ()
+        agents = tuple(it.incarnation for it in members if it.host in hosts or not hosts)
         return self._joiner.inquire(self.request(ready=False, inquiry=agents))
 
     def outlive(self, incarnation: int) -> None:

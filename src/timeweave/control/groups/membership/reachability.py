@@ -11,6 +11,9 @@ is replaced. And a host's failure stands only if those who reach the anchor stil
 in a further *round*.
 
 A blamed host whose ranks have yet to come is asked too, through its agent, since it may be back.
+
+A wide group's ranks *guess* the anchor, and come with their answers. If it comes too, nobody need
+be asked, which spares the leader a request from every rank.
 """
 
 from __future__ import annotations
@@ -28,6 +31,7 @@ MAX_ANCHORS = 3
 MAX_DOUBTS = 6  # of anchors that came and went, after which nobody is judged
 TOGETHER_S = 1.0  # in which hosts that began to try at one time all fail
 PROMPT_S = 1.5  # an answer that takes longer may be of an anchor that has only just come back
+GUESS_S = 0.5  # after the latest arrival, for which the host that ranks have guessed is awaited
 MAX_NAMED_HOSTS = 512  # that a search for a way is told to prefer as relays
 QUIET_S = 1.25 * POLL_S  # a process that has not asked again for this long is busy
 PATIENCE_S = 10.0  # for one that keeps asking, but whose agent cannot tell
@@ -79,6 +83,8 @@ class Muster:
     def has_question_for(self, join: Join) -> bool:
         if not (self.anchor and _can_answer(join)):
             return False
+        if self._answer_of(join) and join.anchor and not join.anchor.survivors:  # a good guess
+            return join.host == self.anchor.host and join.anchor.fresh != self.anchor.fresh
         return join.reaches_anchor is None or join.anchor != self.anchor
 
     def contacts(
@@ -89,6 +95,8 @@ class Muster:
         if len({each.join.host for each in came}) < 2:
             self.anchor = None
             return Contacts()
+        if not self.anchor and _awaits_guess(came, now_s):
+            return None
         if not self._choose_anchor(members, came, blamed, now_s):
             return Contacts()
         answers = {(each.join.host, self._answer_of(each.join)) for each in came}
@@ -175,6 +183,13 @@ class Muster:
         if not (asked and own and own.round == asked.round):
             return None
         return join.reaches_anchor if own[:2] == asked[:2] else None
+
+
+def _awaits_guess(came: Sequence[Asking], now_s: float) -> bool:
+    guess = next((it.join.anchor for it in came if it.join.reaches_anchor), None)
+    if not guess or any(it.join.host == guess.host for it in came):
+        return False
+    return now_s < max(it.first_s for it in came) + GUESS_S
 
 
 def _can_answer(join: Join) -> bool:

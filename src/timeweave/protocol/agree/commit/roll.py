@@ -366,7 +366,12 @@ class Roll:
         for peer in self._peers.values():
             peer.relax(self._watcher)
 
+    def release(self, position: int) -> None:
+        """It has stopped its heartbeats, and pinging it instead would cost a search for a way."""
+        if (peer := self._peers.get(position)) and self._watcher in peer.watchers:
+            self._context.peers.unwatch(peer, self._watcher)
+
     def close(self) -> None:
         self._watcher.close()
-        for peer in self._peers.values():
-            self._context.peers.unwatch(peer, self._watcher)
+        for position in self._peers:
+            self.release(position)

@@ -688,6 +688,8 @@ class Root:
     def forget(self, position: int) -> None:
         """A host has had the final verdict, or is gone."""
         self.untold.discard(position)
+        if self.phase is ENDED:
+            self.roll.release(position)
         self._note_last_word(position)
 
     def close(self) -> None:
