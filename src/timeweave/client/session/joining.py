@@ -340,10 +340,10 @@ class Seat:
     def likely_anchor(self, unreachable: tuple[str, ...]) -> Anchor | None:
         """For a wide group's reform, whose ranks then come with their answers and ask only once."""
         its, lost = self.membership, {*unreachable, *(self.cause.hosts if self.cause else ())}
-        first = next((it for it in its.members if it.host not in lost), None)
-        if not (first and lost) or len(its.members) <= MAX_UNASKED_HOSTS:
+        left = [it for it in its.members if it.host not in lost]
+        if not (left and lost) or len(its.members) <= MAX_UNASKED_HOSTS:
             return None
-        return Anchor(first.host, first.incarnation, silence_s=its.silence_s)
+        return Anchor(left[0].host, left[0].incarnation, silence_s=its.silence_s)
 
     def show_life(
         self,

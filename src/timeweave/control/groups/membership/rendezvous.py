@@ -307,7 +307,10 @@ class Rendezvous:
 
         `line` lasts as long as the caller's connection.
         """
-        (answer,) = await self._serve([read_join(body, owner)], POLL_S, line)
+        join = read_join(body, owner)
+        if join.anchor and not join.anchor.survivors:  # a guess, from an agent that may be gone
+            join = msgspec.structs.replace(join, reaches_anchor=None)
+        (answer,) = await self._serve([join], POLL_S, line)
         if isinstance(answer, TimeweaveError):
             raise answer
         return answer
