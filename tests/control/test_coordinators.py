@@ -1,6 +1,8 @@
 import pytest
 
 from tests.control.conftest import ScriptedService
+from tests.waiting import eventually
+from timeweave.control.health.health import Health
 from timeweave.control.state import cluster
 from timeweave.remote.admin import Drain
 from timeweave.remote.messages import PlanKey, Registration
@@ -44,6 +46,12 @@ def test_a_coordinator_outlasts_its_group_but_not_a_drain(service, agents):
     service.call("POST", "/v1/drains", Drain(chosen[0]))
     (now,) = lists(second)
     assert now[:2] == chosen[1:] and chosen[0] not in now
+
+
+def test_an_ailing_coordinator_gives_way(service, agents, monkeypatch):
+    (chosen,) = lists(root := service.root("job", agents[0:6], KEY))
+    monkeypatch.setattr(Health, "ailing", lambda _: frozenset(chosen[:1]))
+    eventually(lambda: lists(root)[0][:2] == chosen[1:])
 
 
 def test_a_new_leader_keeps_the_coordinators(tmp_path, monkeypatch):

@@ -125,6 +125,9 @@ class Leader:
                     self.grants.review()
                     await self.catalog.settle()
                     self.planning.assignments.replace_lost()
+                    before, self.cluster.ailing = self.cluster.ailing, self.health.ailing()
+                    if self.cluster.ailing - before:
+                        self._choose_coordinators()
                 self.changes.forget_old()
                 self.health.tidy(self.groups.running())
                 await self.versions.trim()

@@ -41,6 +41,7 @@ class Job:
         self.now_s, self.is_busy, self.replaces_sick = 1000.0, busy, replaces_sick
         self.late_s, self.stalled, self.queued, self.lossy = (defaultdict(float) for _ in range(4))
         self.port_left, self.load, self.extra_s = {}, np.ones(size), np.zeros(size)
+        self.misrated = {}  # as `port_left`, but only the coordinator believes it
         self.has_dead_uplink, self.stepping = False, NAME  # the launch that makes the steps
         self.faults, self.moves, self._tickets = {}, {}, count()
         self._recent = {host: recent.Recent() for host in self.hosts}
@@ -139,7 +140,8 @@ class Job:
         return Join("job", NAME, ticket, host, 1, (rank,), self.size, generation, **fields)
 
     def _slow_links(self):
-        ports = {2 * self.hosts.index(host): left for host, left in self.port_left.items()}
+        rated = self.port_left | self.misrated
+        ports = {2 * self.hosts.index(host): left for host, left in rated.items()}
         return ports | {len(self.topology.rate) - 1: 0.0} if self.has_dead_uplink else ports
 
     def _adopt(self, record):

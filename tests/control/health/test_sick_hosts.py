@@ -1,11 +1,16 @@
 """When ranks move to spares and when they do not, and what the operator is told."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
 from tests.control.health.model import NAME, Job
 from timeweave.control.health import tuning
+from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.protocol.calls import Roster
+from timeweave.protocol.slices import LINK
+from timeweave.protocol.telemetry.delays import Delays, Sample
 from timeweave.protocol.telemetry.recent import Recent
 from timeweave.remote.rendezvous import workers_launch
 from timeweave.report.health import describe_losses, describe_sick
@@ -37,6 +42,41 @@ def test_a_sick_host_is_replaced_within_20_s_and_only_it(symptom, host):
     costliest = max(job.health.losses("job", 1000).lost, key=lambda it: it.lost_s)
     assert (costliest.cause, costliest.where) == (symptom, host)
     assert not [it for it in job.health.losses("job", 100).lost if it.lost_s > 1]
+
+
+def test_reforms_do_not_start_the_evidence_anew():
+    job = warm()
+    job.late_s["h5"] = 0.3
+    for _ in range(4):
+        job.run(4)
+        job.reform()
+    assert job.made == [("h5", "h8")]
+
+
+def test_a_rating_that_the_steps_belie_moves_nothing():
+    job = warm()
+    job.misrated["h5"] = 0.1
+    job.run(120)
+    assert not job.made and not job.health.sick_hosts()
+
+
+@pytest.mark.parametrize(("took_s", "lost_s"), [(10.0, 9.0), (1.9, 0.82), (1.0, 0.0)])
+def test_a_port_that_is_not_yet_rated_is_as_slow_as_its_twin_if_the_steps_say_so(took_s, lost_s):
+    job, cables = Job(size=2), [Link(host, leaf, 100, 0) for host in ("h0", "h1") for leaf in "ab"]
+    topology = Topology((Host("h0"), Host("h1")), tuple(cables), (Switch("a"), Switch("b")))
+    links = np.zeros(8, LINK)
+    links["link"], links["bytes"] = range(8), topology.rate
+    plan = {"wiring": topology.wiring, "links": links.tobytes(), "finish_s": 1.0}
+    step = Sample(SimpleNamespace(**plan, hosts=job.present), np.zeros(2), 0.0, took_s, 1.0)
+    (delays := Delays(Roster(job.record.membership, "h0"))).add(step, 0.0, topology, {0: 0.1})
+    assert sum(it.lost_s for it in delays.report().hosts) == pytest.approx(lost_s, abs=0.01)
+
+
+def test_a_starved_host_is_ailing_though_no_job_can_leave_it():
+    job = warm(spares=1, replaces_sick=False)
+    job.stalled["h8"], job.lossy["h2"], job.late_s["h3"] = 0.9, 0.2, 0.3
+    job.run(30)
+    assert job.health.ailing() == {"h2", "h8"}
 
 
 def test_a_host_that_pauses_again_and_again_is_replaced_but_not_for_one_long_pause():

@@ -97,7 +97,7 @@ class Coordinators:
     def _choose(self, circle: _Circle) -> bool:
         """The present list comes first, then those that served these hosts, then the fastest.
 
-        A host that a job has left for its sickness comes last.
+        A host that is sick or starved comes last, after those that a job has left for that.
         """
         cluster, before = self._cluster, circle.coordinators
         hosts = dict.fromkeys(host for it in circle.groups.values() for host in it.hosts)
@@ -109,7 +109,8 @@ class Coordinators:
         fastest = sorted(hosts, key=lambda h: (h in drained, h in roots, -rate[index[h]]))
         candidates = [*before, *(host for it, _ in earlier.most_common() for host in it), *fastest]
         fit = [h for h in dict.fromkeys(candidates) if h not in leaving and cluster.is_live(h)]
-        fit.sort(key=lambda h: h in self._faults and self._faults[h].was_sick)
+        faults = self._faults
+        fit.sort(key=lambda h: (h in cluster.ailing, h in faults and faults[h].was_sick))
         circle.coordinators = tuple(fit[:LIST_LENGTH])
         if circle.coordinators != before:
             self._remember(circle, circle.groups)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
+from copy import copy
 from dataclasses import dataclass
 from math import inf
 from statistics import median_low
@@ -67,6 +68,7 @@ class Diagnosis:
         self.heard_s = self.span_s = 0.0
         self._broken_s = -inf  # until when a dead link between switches explains lost packets
         self._accounts: dict[int, dict[Key, Account]] = {}  # by group, or else `OWN`
+        self._most_owed: dict[Key, Account] = {}  # of those
         self._overrun = 0, 0.0, -inf  # the group that loses most, its share, and until when
         self._ailing_hosts, self._ailing_s = dict[str, Symptom](), -inf
         self._readings: dict[str, Reading] = {}
@@ -134,7 +136,7 @@ class Diagnosis:
         """It has left the launch."""
         self._readings.pop(host, None)
         self._loads.pop(host, None)
-        for accounts in filter(None, self._accounts.values()):
+        for accounts in filter(None, (self._most_owed, *self._accounts.values())):
             for symptom in CAUSES_FIRST:
                 accounts.pop((host, symptom), None)
 
@@ -157,7 +159,7 @@ class Diagnosis:
         """One account for each host, the costliest first."""
         found: dict[str, Account] = {}
         due = (it for it in self._all() if it.pays_for(self.move_s))
-        for it in sorted(due, key=lambda it: CAUSES_FIRST.index(it.symptom)):
+        for it in sorted(due, key=lambda it: (CAUSES_FIRST.index(it.symptom), -it.costly_s)):
             if it.symptom != "stalls" or self.overrun(now_s) > tuning.TOLERANCE:
                 found.setdefault(it.host, it)
         return sorted(found.values(), key=lambda it: -self.share_of(it, now_s))
@@ -167,6 +169,7 @@ class Diagnosis:
             group: {key: it for key, it in accounts.items() if is_fresh(it, now_s)}
             for group, accounts in self._accounts.items()
         }
+        self._most_owed = {key: it for key, it in self._most_owed.items() if is_fresh(it, now_s)}
         self._accounts = {group: accounts for group, accounts in kept.items() if accounts}
 
     def _all(self) -> Iterator[Account]:
@@ -193,11 +196,22 @@ class Diagnosis:
     ) -> None:
         if not (lost_s or key in accounts):
             return
+        if key not in accounts and (known := self._most_owed.get(key)):
+            # Or each reform would start the evidence anew. No second counts twice.
+            accounts[key], new = copy(known), min((now_s - known.heard_s) / span_s, 1)
+            lost_s, span_s = new * lost_s, new * span_s
         account = accounts.setdefault(key, Account(*key, since_s=now_s - span_s))
-        account.charge(lost_s, longest_s, span_s, now_s)
+        if span_s > 0:
+            account.charge(lost_s, longest_s, span_s, now_s)
         account.owed_s = min(account.owed_s, account.longest_s + self.move_s + tuning.RESERVE_S)
         if account.owed_s <= 0:
             del accounts[key]
+            if self._most_owed.get(key) is account:
+                del self._most_owed[key]
+        else:
+            known = self._most_owed.get(key, account)
+            is_over = known.heard_s < now_s - tuning.CURRENT_S
+            self._most_owed[key] = account if is_over or account.owed_s >= known.owed_s else known
 
     def _load_ratio(self, host: str, now_s: float) -> float:
         own, median = self._loads.get(host, 0.0), self._usual(now_s).load_bytes

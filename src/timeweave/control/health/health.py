@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import logging
+from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping, MutableMapping
 from heapq import nlargest
 from math import inf
@@ -44,7 +45,7 @@ class Health:
         self._launches: dict[str, Diagnosis] = {}  # those that make steps
         self._ledger = Ledger()
         self._on_host: dict[str, set[str]] = {}  # their names
-        self._stalling: set[str] = set()  # hosts, in a launch or not
+        self._stalling: Counter[str] = Counter()  # heartbeats in a row, in a launch or not
         # These two are by the names of launches that have spares waiting.
         self._reviewed_s: dict[str, float] = {}
         self._reasons: dict[str, dict[str, str]] = {}  # why each sick host stays
@@ -60,8 +61,10 @@ class Health:
             if name in self._launches:
                 self._launches[name].forget(host)
         self._on_host[host] = names
-        is_stalling = vitals.paused_s > vitals.span_s / 2
-        (self._stalling.add if is_stalling else self._stalling.discard)(host)
+        if vitals.paused_s > tuning.STARVED * vitals.span_s:
+            self._stalling[host] += 1
+        else:
+            del self._stalling[host]
         for name in names if vitals.span_s > 0 else ():
             load_bytes = vitals.load_bytes.get(name, 0.0)
             self._launches[name].hear_host(host, vitals, counters.lost_share, load_bytes, now_s)
@@ -84,6 +87,12 @@ class Health:
                 if (stays := reasons.get(sick.host, NO_SPARE)) != FUTILE:
                     found[sick.job, sick.host] = replace(sick, stays=stays)
         return sorted(found.values(), key=lambda it: -it.share)
+
+    def ailing(self) -> frozenset[str]:
+        """The hosts that should not coordinate now, whether or not a job can leave them."""
+        starved = (host for host, beats in self._stalling.items() if beats >= tuning.STARVED_BEATS)
+        accounts = (it for launch in self._launches.values() for it in launch.sick(self._now()))
+        return frozenset(starved).union(it.host for it in accounts if it.symptom != "late")
 
     def moves(self, within_s: float) -> list[Move]:
         """Of all launches, in order."""

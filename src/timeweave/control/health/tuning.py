@@ -2,7 +2,7 @@
 
 # Diagnosis
 TOLERANCE = 0.1  # of a job's time. Healthy hosts on busy cores differ by a few percent
-MOVE_S = 2.5  # what a move costs a job with a small state; one that is measured may cost more
+MOVE_S = 1.5  # what a move costs a job with a small state; one that is measured may cost more
 LASTED_S = 8.5  # three heartbeats, so that a brief fault heals where it is
 RESERVE_S = 1.5  # of evidence beyond a move's cost, so that a healed host is cleared in 15 s
 CURRENT_S = 7.0  # two heartbeats: a host that has cost nothing for so long is not moved
@@ -13,6 +13,7 @@ CONTENTION_RATIO = 2.0  # on one crowded core, agents wait 8 to 15 times as long
 LOSSY = 0.02  # of a host's packets, beyond a multiple of the usual share. Full queues drop fewer
 LOSSY_RATIO = 2.0  # its peers lose what they send to it, beside what full queues drop
 MOST_CROWDING = 4.0  # a host with more bytes fills queues, and may lose so many times `LOSSY`
+STARVED, STARVED_BEATS = 0.5, 3  # of its time for which an agent stands still, and for how long
 PEERS_S = 1.0  # for which one look at all of a launch's hosts serves
 
 # Moves

@@ -58,6 +58,7 @@ class ClusterState:
         self._rated_s: dict[NamedLink, float] = {}  # when each link's factor last changed
         self._silent: set[str] = set()
         self._lost: set[str] = set()  # silent at once, until they are heard
+        self.ailing = frozenset[str]()  # hosts that are sick or starved now
         self.epoch = 0  # grows with any change to the topology, drains, factors or live agents
         self.settings = catalog.settings.get("cluster", ClusterSettings())
         self._adopt(Topology((), ()), b"")

@@ -18,6 +18,7 @@ from timeweave.remote.rendezvous import launch_name
 SAMPLE_GAP_S = 0.197  # no round number, with which a program's rhythm might keep time
 LISTED_HOSTS = 32  # for each symptom: a rack or two
 LISTED_SHARE = 0.02  # of the time, at least
+BORNE_OUT = 0.75  # of the time that a guess at rates predicts. Ratings err by a quarter
 MOST = 0.75  # of the hosts. What so many lose is the job's nature, and no sickness
 
 
@@ -76,11 +77,15 @@ class Delays:
             dead = [link for link, left in slow.items() if not left]
             ends = np.minimum(topology.tail[dead], topology.head[dead])
             self.has_dead_trunk |= bool((ends >= len(topology.hosts)).any())
-        if found := repairs(step.summary, topology, slow):
-            scaled_s = float(found.needed_s * step.planned_s / (step.summary.finish_s or 1))
-            held_s = weight * max(min(moving_s, scaled_s), 0.0)
-            self._charge("ports", held_s * found.by_host)
-            self.links_s += held_s * float(found.in_all - found.by_host.max())
+        if needs := needs_of(step.summary, topology, slow):
+            # A rating may be wrong, so no more is gained than the step has really taken.
+            scale = float(step.planned_s / (step.summary.finish_s or 1))
+            took_s = (moving_s - step.uneven_s) / scale if scale else 0.0
+            own_s = np.where(took_s > BORNE_OUT * needs.alike_s, needs.alike_s, needs.own_s)
+            gains_s = weight * scale * (own_s.clip(max=took_s) - needs.floor_s).clip(0)
+            self._charge("ports", gains_s)
+            in_all_s = weight * scale * (min(needs.all_s, took_s) - needs.whole_s)
+            self.links_s += max(in_all_s - float(gains_s.max()), 0.0)
 
     def _charge(self, symptom: Symptom, lost_s: np.ndarray) -> None:
         """By position."""
@@ -110,16 +115,18 @@ class Delays:
         )
 
 
-class Repairs(NamedTuple):
-    """What whole links would save of a schedule's time."""
+class Needs(NamedTuple):
+    """A schedule's times."""
 
-    needed_s: float  # as the links are
-    by_host: np.ndarray  # by position: the share that its own ports would
-    in_all: float
+    all_s: float  # as the links are rated
+    whole_s: float  # on whole links
+    floor_s: float  # on whole ports
+    own_s: np.ndarray  # by position: what that host's ports need
+    alike_s: np.ndarray  # the same if each is as slow as its slowest, which is often rated first
 
 
-def repairs(summary: Summary, topology: Topology, slow: Mapping[int, float]) -> Repairs | None:
-    """None if they would save nothing. Frames can move among a node's links, so those are one."""
+def needs_of(summary: Summary, topology: Topology, slow: Mapping[int, float]) -> Needs | None:
+    """Frames can move among a node's links, so those are one."""
     if not slow or summary.wiring != topology.wiring:
         return None
     planned, rate = np.frombuffer(summary.links, LINK), topology.rate.astype(float)
@@ -137,9 +144,12 @@ def repairs(summary: Summary, topology: Topology, slow: Mapping[int, float]) -> 
         )
         return np.divide(size, width, out=np.zeros_like(size), where=width > 0).max(axis=0)
 
-    now_s, whole_s = busy_s(rate), busy_s(topology.rate).max()
-    if (needed_s := float(now_s.max())) <= whole_s:
-        return None
-    own_s = now_s[[topology.index[host] for host in summary.hosts]]
-    floor_s = now_s[hosts:].max(initial=whole_s)
-    return Repairs(needed_s, (own_s - floor_s).clip(0) / needed_s, float(1 - whole_s / needed_s))
+    now_s, whole_s = busy_s(rate), float(busy_s(topology.rate).max())
+    places, alike = [topology.index[host] for host in summary.hosts], rate.copy()
+    for nodes in ends:
+        least = np.ones(len(topology.names))
+        for link in (link for link, left in slow.items() if left and nodes[link] < hosts):
+            least[nodes[link]] = min(least[nodes[link]], slow[link])
+        alike = np.minimum(alike, topology.rate * least[nodes])
+    floor_s = float(now_s[hosts:].max(initial=whole_s))
+    return Needs(float(now_s.max()), whole_s, floor_s, now_s[places], busy_s(alike)[places])
