@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 from tests.promises import record
 
+MOVING_S = 15.0  # after a host has healed, in which an order to leave it may yet be carried out
 CRAWL = 0.1  # of a link's rate; with less, a call may run out of time
 E = TypeVar("E", bound=record.Event)
 
@@ -181,6 +182,20 @@ class History:
         group, number = generation.group, generation.number
         later = [key for key in self.generations if key[0] == group and key[1] > number]
         return self.generations[min(later)] if later else None
+
+    def moved(self, generation: Generation, later: Generation) -> set[int]:
+        """The members on hosts that had been made slow, in whose very places spares now are."""
+        if len(later.members) != len(generation.members) or later.group not in self.sharded:
+            return set()
+        at = later.joins[0].at
+        slowed = (
+            it for it in self.outages if it.kind == "slow-host" and it.overlaps(at - MOVING_S, at)
+        )
+        sick = {outage.fault["host"] for outage in slowed}
+        places = zip(generation.members, generation.hosts, later.hosts, strict=True)
+        return {
+            member for member, host, to in places if host in sick and to not in generation.hosts
+        }
 
     def woken_at(self, who: record.RankEvent, start: float, end: float) -> float:
         """The later of `start` and the end of the rank's last pause before `end`."""

@@ -263,14 +263,18 @@ def survivors_go_on(history: History) -> Iterator[str]:
 
 
 def healthy_ranks_stay(history: History) -> Iterator[str]:
-    """A reform leaves out only ranks whose hosts a fault has hit or hidden from the controllers."""
+    """A reform leaves out only ranks whose hosts a fault has hit or hidden from the controllers.
+
+    A slow host's ranks may also give way to a spare.
+    """
     for generation in history.generations.values():
         if not (later := history.following(generation)):
             continue
         recent = recent_outages(history, generation, later.joins[0].at)
         hit = {host for o in recent for host in _hit_by(o)}
+        kept = history.moved(generation, later).union(later.members)
         for member, host in zip(generation.members, generation.hosts, strict=True):
-            if member not in later.members and host not in hit:
+            if member not in kept and host not in hit:
                 yield f"{later}: left out rank {member}, though {host} was healthy"
 
 

@@ -193,7 +193,8 @@ def harmless_faults_cost_only_time(history: History) -> Iterator[str]:
                 yield f"{generation}: failed with no member down ({each.failure})"
                 break
         hidden = {host for outage in recent for host in outage.hides_controllers_from}
-        if not hidden and (out := set(generation.members) - set(later.members)):
+        kept = history.moved(generation, later).union(later.members)
+        if not hidden and (out := set(generation.members) - kept):
             yield f"{later}: left out the ranks {sorted(out)}, which had at most paused"
         if again := began[key] & began[later.group, later.number]:
             yield f"{later}: repeated step {min(again)}, though no member was down"

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.promises import record, safety, states
+from tests.promises import liveness, record, safety, states
 from tests.promises.history import History
 from tests.promises.test_checker import add, change, drop, together
 
@@ -143,6 +143,23 @@ def test_a_right_record_passes(variant):
 def test_a_doctored_record_is_caught(promise, doctor):
     doctor(events := right_record())
     assert promise in broken(events)
+
+
+def moving(fault, ended_at=30, hosts=("h0", "h3"), members=(0, 3)):
+    """After one step on h0 and h1, with no error between."""
+    events = [record.Launched("g", 2, spares=1, at=0), record.Injected(1, fault, [], at=1)]
+    events += record.Undone(1, at=ended_at), record.Joined(0, [0, 1], ["h0", "h1"], **who(0, 0.5))
+    events += record.Began(0, seen(0), **who(0, 2)), record.Began(1, seen(1), **who(0, 21))
+    history = History([*events, record.Joined(1, list(members), list(hosts), **who(0, 20))])
+    checks = states.harmless_faults_cost_only_time, liveness.healthy_ranks_stay
+    return [any(check(history)) for check in checks]
+
+
+def test_only_a_slow_host_may_give_way_and_only_to_a_spare():
+    slow = {"kind": "slow-host", "host": "h1", "factor": 0.5}
+    assert moving(slow) == [False, False]
+    assert moving(slow | {"host": "h0"}) == moving(slow, ended_at=2) == [True, True]
+    assert moving(slow, hosts=["h0"], members=[0]) == [True, True]
 
 
 def test_every_check_has_a_doctored_record():
