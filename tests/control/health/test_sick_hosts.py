@@ -279,6 +279,12 @@ def test_the_spare_with_fewest_faults_comes_first_and_then_one_in_the_rack():
     assert job.present[4] == "h8"
 
 
+def test_a_host_that_has_frozen_once_waits_for_half_of_that_silence():
+    job = warm()
+    job.health.faults.note_loss("h9", 1, job.record.membership.launch, 20, job.now_s)
+    assert 9 < job.run(60, lambda: not job.health.is_kept_out(job.record, "h9")) < 11
+
+
 def test_a_host_that_keeps_failing_waits_longer_each_time_and_only_while_it_is_steady():
     job, waits_s = warm(), []
 

@@ -48,13 +48,14 @@ class Faults:
     def note_loss(
         self, host: str, incarnation: int, launch: str, cost_s: float, now_s: float
     ) -> None:
-        """A launch has lost so much to the host's failure. Any host may fail once, with no rest."""
+        """A launch has lost so much to the host's failure. Any host may crash once, with no rest."""
         known = self._table.get(host, _NONE)
         if known.incarnation == incarnation and now_s < known.last_s + tuning.CRASH_S:
             return  # its restart, or another launch, has shown this failure already
         streak = known.streak * (known.launch in ("", launch))
         known = replace(known, incarnation=incarnation, launch=launch, streak=streak)
-        self._note(host, known, (self._streak(known, now_s) > 1) * cost_s, now_s)
+        first_s = tuning.FIRST_REST * cost_s * (cost_s > tuning.CRASH_S)
+        self._note(host, known, cost_s if self._streak(known, now_s) > 1 else first_s, now_s)
 
     def note_crash(self, host: str, incarnation: int, now_s: float) -> None:
         """Its agent has been started again, and the last one had not stopped in order."""

@@ -34,6 +34,7 @@ KEPT_S = 7 * 24 * 3600.0  # a host's faults, and the moves of a launch that has 
 # Faults
 STREAK_S = 3600.0  # faults that are closer together make a rest grow
 CRASH_S = 2.0  # what a death costs a job; a silence costs its limit
+FIRST_REST = 0.25  # of a first silence's cost, and then doubled. A freeze often recurs at once
 SICK_REST_S = 30.0  # doubled from the first time on. Nothing shows whether an idle host has healed
 DOUBLINGS = 5  # at most, which gives a sick host 16 minutes
 STEADY_S = 60.0  # the longest that a host which stays well waits to join its job again
