@@ -90,7 +90,6 @@ def test_a_first_call_finishes_though_its_agents_are_short_of_processor_time(mon
     require_first_call(processor_factor=25)
 
 
-@still_open("the root answers every heartbeat, and falls behind", "^the call failed")
 def test_a_short_limit_on_silence_spares_hosts_that_are_only_busy(monkeypatch):
     """With the default limit, this call finishes."""
     monkeypatch.setattr(ranks, "Membership", partial(ranks.Membership, silence_s=2))

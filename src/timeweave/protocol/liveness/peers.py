@@ -140,11 +140,13 @@ class Peer:
         """How long a silence from then on may last, in a group with that limit.
 
         A way must have time to carry answers, and this agent to hear them. Whatever overloads a
-        wide group's members holds up their root far longer, since it answers them all.
+        wide group's members holds up their root far longer, since it answers them all. A root that
+        has said that it is behind answers in bursts.
         """
         way_s = timing.ROUND_TRIPS * (self.gap_s + self.search.trip.round_trip_s)
         most_s = timing.OVERLOAD_S if self._rooted and self._is_crowded else timing.STALL_S
-        late_s = self._peers.clock.stood_still_s(since_s, most_s)
+        late_s = max(self._peers.clock.stood_still_s(since_s, most_s), self._peers.unread_s)
+        late_s = max(late_s, min(self._behind_s, timing.OVERLOAD_S))
         return min(max(silence_s, way_s) + late_s, SILENCE_S)
 
     def note_relay_left(self, left_s: float) -> None:
@@ -280,7 +282,7 @@ class Peer:
     def _hear(self, beat: Ping | Pong, arrived_s: float, found: bool = False) -> None:
         """A message that waited at a paused relay does not show that its sender is still there."""
         asked_s = max(beat.echo_s, self._made_s)
-        fresh_s = min(arrived_s, asked_s + timing.STALE_S)
+        fresh_s = min(arrived_s, asked_s + self._behind_s + timing.STALE_S)
         left_s = asked_s + self._tempos.briskest.heartbeat_s * isinstance(beat, Ping)  # or later
         self.arrived_s = arrived_s
         self._note_delay(left_s, arrived_s)
@@ -389,6 +391,7 @@ class Peers:
     def __init__(self, site: Site, clock: Clock, processes: Processes) -> None:
         self.processes, processes.on_revived = processes, partial(clock.after, 0, self._reassure)
         self._calm, self._calm_s = True, -inf
+        self._read_s = -inf, 0.0  # when the latest message was read, and how long it had waited
         self.site, self.clock, self.me = site, clock, (site.host, site.incarnation)
         self.knocks = Knocks(site, clock)
         self.unanswering: set[Peer] = set()
@@ -417,6 +420,12 @@ class Peers:
     @property
     def hosts(self) -> list[str]:
         return [host for host, _ in self._peers]
+
+    @property
+    def unread_s(self) -> float:
+        """For how long datagrams have been waiting here. Silence in that time proves nothing."""
+        read_s, waited_s = self._read_s
+        return waited_s * (self.clock.now() < read_s + min(waited_s, timing.STALL_S))
 
     @property
     def calm(self) -> bool:
@@ -472,6 +481,7 @@ class Peers:
         return found
 
     def on_message(self, message: PeerMessage, arrived_s: float) -> None:
+        self._read_s = self.clock.now(), self.clock.now() - arrived_s
         match message:
             case Ping():
                 self._on_ping(message, arrived_s)

@@ -1,0 +1,3 @@
+# Busy hosts, and the time that a death costs
+
+## A root that is behind
