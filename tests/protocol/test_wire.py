@@ -2,6 +2,7 @@
 
 from random import Random
 
+import msgspec
 import pytest
 
 from timeweave.protocol import datagrams, node
@@ -33,3 +34,13 @@ def test_a_long_message_goes_in_pieces_that_fit_any_path(relays):
     # One is lost, and the rest come backwards and twice. Sending it again fills the gap.
     assert not any(assembly.add(node.decode(it)) for it in 2 * pieces[:0:-1])
     assert assembly.add(node.decode(pieces[0])) == body
+
+
+@pytest.mark.parametrize(("gap_s", "is_kept"), [(29, True), (31, False)])
+def test_a_message_that_lacks_a_piece_is_forgotten_in_time(gap_s, is_kept):
+    now_s, body = 0, bytes(3000)
+    assembly = datagrams.Assembly(lambda: now_s)
+    for piece in datagrams.pieces(body, bytes(LANE_BYTES)):
+        now_s += gap_s
+        whole = assembly.add(msgspec.msgpack.decode(piece, type=datagrams.Piece))
+    assert whole == (body if is_kept else None)

@@ -6,13 +6,14 @@ Only the probes that look for such a port are.
 
 from __future__ import annotations
 
+import time
 from collections.abc import Callable
 from functools import lru_cache
 from hashlib import blake2b
 from hmac import compare_digest
 
 import msgspec
-from cachetools import FIFOCache
+from cachetools import TTLCache
 from xxhash import xxh3_64_intdigest
 
 from timeweave.pump.tables import LANE_BYTES
@@ -23,6 +24,7 @@ SAFE_BYTES = 1200  # with its headers, this fits the 1,280 that even tunnels lea
 LEAST_PIECE_BYTES = 256  # beside a way of so many relays that IP must cut the datagram anyway
 PIECE_HEADER_BYTES = 24
 UNFINISHED_MESSAGES = 1024  # that lack a piece; every host of a large group may be sending one
+UNFINISHED_S = 30.0  # after its latest piece. Else lossy links would fill a coordinator with them
 
 encode = msgspec.msgpack.Encoder().encode
 
@@ -60,17 +62,17 @@ def padded(message: msgspec.Struct, way: bytes, mtu: int) -> bytes:
 class Assembly:
     """Joins pieces. A message that loses one is lost, unless the very same is sent again."""
 
-    def __init__(self) -> None:
-        self._parts: FIFOCache[tuple[int, int], dict[int, bytes]]
-        self._parts = FIFOCache(UNFINISHED_MESSAGES)
+    def __init__(self, now: Callable[[], float] = time.monotonic) -> None:
+        self._parts: TTLCache[tuple[int, int], dict[int, bytes]]
+        self._parts = TTLCache(UNFINISHED_MESSAGES, UNFINISHED_S, now)
 
     def add(self, piece: Piece) -> bytes | None:
         key = piece.message, piece.count
-        parts = self._parts.setdefault(key, {})
+        parts = self._parts[key] = self._parts.get(key, {})
         parts[piece.index] = piece.data
         if len(parts) < piece.count:
             return None
-        del self._parts[key]
+        self._parts.pop(key, None)
         body = b"".join(parts[index] for index in sorted(parts))
         return body if xxh3_64_intdigest(body) == piece.message else None
 

@@ -76,7 +76,7 @@ class Node:
         self._founding = TTLCache(limits.REMEMBERED_GROUPS, timing.PING_WAIT_S, world.now)
         self._early: TTLCache[int, dict[int, tuple[Status, float]]]  # by group, and by source
         self._early = TTLCache(EARLY_GROUPS, timing.PING_WAIT_S, world.now)
-        self._retiring, self._assembly = "", Assembly()
+        self._retiring, self._assembly = "", Assembly(world.now)
         self._words_s: dict[bytes, float] = {}  # when each came, so that its copies cost little
         self._unmade = Unmade(world.now)
         self.alarms = Alarms(site, self.groups)
