@@ -53,6 +53,15 @@ def test_reforms_do_not_start_the_evidence_anew():
     assert job.made == [("h5", "h8")]
 
 
+def test_slow_ports_are_left_though_their_peers_lose_packets():
+    job = warm(size=16, spares=1)
+    job.port_left["h5"] = 0.25
+    job.run(6)
+    job.lossy.update(h1=0.1, h2=0.1)
+    job.run(12)
+    assert job.made == [("h5", "h16")]
+
+
 def test_a_rating_that_the_steps_belie_moves_nothing():
     job = warm()
     job.misrated["h5"] = 0.1

@@ -144,10 +144,14 @@ class Diagnosis:
         """The share of its time that the launch now loses to all hosts and links together."""
         return self._overrun[1] * (now_s < self._overrun[2])
 
-    def shares(self, now_s: float) -> dict[str, float]:
-        """Of the launch's time, by each host that costs it more than the tolerance, sick or not."""
+    def shares_beside(self, sick: Account, now_s: float) -> dict[str, float]:
+        """Of the launch's time, by each other host that costs more than the tolerance, sick or not.
+
+        Packets that others lose beside slow ports were most likely sent to those.
+        """
         found: dict[str, float] = {}
-        for it in self._all():
+        others = (it for it in self._all() if it.host != sick.host)
+        for it in (it for it in others if (sick.symptom, it.symptom) != ("ports", "packets")):
             found[it.host] = max(found.get(it.host, 0.0), self.share_of(it, now_s))
         return found
 

@@ -48,7 +48,7 @@ class Faults:
     def note_loss(
         self, host: str, incarnation: int, launch: str, cost_s: float, now_s: float
     ) -> None:
-        """A launch has lost so much to the host's failure. Any host may crash once, with no rest."""
+        """A launch has lost so much to the host's failure. A first crash brings no rest."""
         known = self._table.get(host, _NONE)
         if known.incarnation == incarnation and now_s < known.last_s + tuning.CRASH_S:
             return  # its restart, or another launch, has shown this failure already

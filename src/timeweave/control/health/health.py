@@ -242,7 +242,7 @@ class Health:
             return "the job has replace_sick=False"
         if not (fit := sum(not self._is_unwell(host) for host in spares)):
             return "the job's spares have lately failed too" if spares else NO_SPARE
-        others = {host: it for host, it in launch.shares(now_s).items() if host != sick.host}
+        others = launch.shares_beside(account, now_s)
         left = max(sorted(others.values(), reverse=True)[fit - 1 :], default=0.0)
         if sick.share - left <= tuning.TOLERANCE / 2:
             return "more hosts are as slow than the job has spares"
