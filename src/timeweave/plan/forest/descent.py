@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import logging
 import time
-from collections.abc import Sequence
 
 import numpy as np
 
@@ -56,7 +55,7 @@ class Descent:
                 not (self._is_near() or self._expired())
                 and soft_s > self._aim_s * (1 + self._goal) / 2
             ):
-                self._prove(price, tuning.PRICE_STEPS * search.shape.is_free)
+                self._prove(price, effort=2 if turn else 1)
             self._keep()
             log.debug("round %d: %.6g s over %.6g s", turn, search.time_s, self._proof.bound_s)
             if turn and self.finish_s / self._proof.bound_s > tuning.STALLED * before:
@@ -91,7 +90,7 @@ class Descent:
                     search.admit_guests()
                     continue
                 if search.usual_s > tuning.DOUBTED * self._aim_s:
-                    proof.try_prices(search.mean_price, search.usual_s / tuning.DOUBTED)
+                    proof.try_prices(search.mean_price, search.usual_s / tuning.DOUBTED, effort=0)
                     self._allow(0)
                 sharpness, until = sharpness * tuning.SHARPENING, next(parts, 1.0)
                 if (
@@ -121,11 +120,11 @@ class Descent:
                 if self._progress() > until:
                     break
 
-    def _prove(self, soft_price: np.ndarray, steps: Sequence[int]) -> None:
+    def _prove(self, soft_price: np.ndarray, effort: int) -> None:
         search, enough_s = self._search, self._search.time_s / self._late_goal()
         self._proof.try_fills(search.fill / search.fill.max(), enough_s)
         if soft_price.any():
-            self._proof.try_prices(soft_price, enough_s, steps)
+            self._proof.try_prices(soft_price, enough_s, effort)
             self._proof.try_prices(search.mean_price, enough_s)
 
     def _step(self, sharpness: float) -> None:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from itertools import chain, takewhile
 
@@ -72,15 +72,9 @@ class Proof:
         ]
         self.try_each((links * 1.0 for links in (*whole, fill > tuning.FULL)), enough_s)
 
-    def try_prices(self, price: np.ndarray, enough_s: float, steps: Sequence[int] = ()) -> None:
-        """A flow's own prices, rounded to 0 or 1 and then to these steps, to remove their noise."""
-        price = price / _usual(price, self._shared.rate)
-        pooled = self._pooled(price)
-        for part in tuning.PRICED_FROM:
-            if self.bound_s < enough_s and not self._options.leaving(self.reserve_s).expired():
-                sealed = _sealed(self._shared, pooled > part)
-                self.try_each((sealed * 1.0, (price > part) * 1.0), enough_s)
-        self.try_each((np.rint(pooled * count) for count in steps), enough_s)
+    def try_prices(self, price: np.ndarray, enough_s: float, effort: int = 1) -> None:
+        """A flow's own prices, rounded in some ways to remove their noise. `effort` is 0 to 2."""
+        self.try_each(self._rounded(price / _usual(price, self._shared.rate), effort), enough_s)
 
     def try_each(self, prices: Iterable[np.ndarray], enough_s: float) -> None:
         """Keep the best of these certificates. It stops once the bound is `enough_s`."""
@@ -94,6 +88,12 @@ class Proof:
                 if time_s > self.bound_s and not options.leaving(checking_s).expired():
                     self.checking_s = checking_s
                     self.price, self.bound_s, self.aim_s = price, time_s, max(self.aim_s, time_s)
+
+    def _rounded(self, price: np.ndarray, effort: int) -> Iterator[np.ndarray]:
+        pooled, most = self._pooled(price), None if effort else 1
+        yield from (_sealed(self._shared, pooled > it) * 1.0 for it in tuning.SEALED_FROM[:most])
+        yield from ((price > it) * 1.0 for it in tuning.PRICED_FROM[:most])
+        yield from (np.rint(pooled * it) for it in tuning.PRICE_STEPS if effort > 1)
 
     def _pooled(self, price: np.ndarray) -> np.ndarray:
         """All ports of a leaf get their mean price, each way. Any tree would take the cheapest."""

@@ -79,9 +79,9 @@ WORTH_A_CHANGE = 1.01  # what a search must gain before running groups get other
 ROOM_SLOWING = 1.2  # of a call whose sums overfill a relay, at each try
 
 # Certificates. One is tried with a price of 1 on the links that cost over these parts of the usual
-# price, and then with so many steps up to that price.
-PRICED_FROM, PRICE_STEPS = (0.65, 0.3, 0.5, 0.15, 0.03), (2, 4, 16)
-PRICE_MEMORY = 0.15  # the latest pass's part in the mean of the prices
+# price: pooled by leaf and sealed, or as they are. A later round also tries so many steps up to it.
+SEALED_FROM, PRICED_FROM, PRICE_STEPS = (0.65, 0.85, 0.4, 0.15, 0.03), (0.5, 0.15), (2, 4, 16)
+PRICE_MEMORY = 0.4  # the latest pass's part in the mean of the prices
 FULL, NEARLY_FULL = 0.99, 0.9  # of the fullest link's time: for one link, and a tier's mean
 DOUBTED = 1.015  # if soft prices settle this far above the bound, the bound may be at fault
 LEAST_PROVED_AT_ONCE = 16  # calls, by one thread
