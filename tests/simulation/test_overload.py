@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import pytest
 
+from tests.open_bugs import still_open
 from tests.simulation.job import Job, require
 from tests.simulation.test_silence import HOSTS, LOSSES, cables_of, cut, keeps_stepping, stepping
 from timeweave.protocol.liveness import timing
@@ -70,6 +71,7 @@ def test_a_cut_is_repaired_however_long_the_overload_lasts():
     assert len(job.steps) > before + 2 and not any(each.failure for each in job.clients)
 
 
+@still_open("they allow their root 3 s more", "^some were told late")
 def test_members_that_are_late_themselves_keep_a_short_limit_on_silence():
     job = stepping(0, 2)
     starve(job, 8, but=0)

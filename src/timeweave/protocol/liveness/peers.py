@@ -144,8 +144,7 @@ class Peer:
         has said that it is behind answers in bursts.
         """
         way_s = timing.ROUND_TRIPS * (self.gap_s + self.search.trip.round_trip_s)
-        is_wide_root = bool(self._rooted) and self._is_crowded
-        most_s = max(timing.STALL_S, is_wide_root * (timing.OVERLOAD_S - silence_s))
+        most_s = timing.OVERLOAD_S if self._rooted and self._is_crowded else timing.STALL_S
         late_s = max(self._peers.clock.stood_still_s(since_s, most_s), self._peers.unread_s)
         late_s = max(late_s, min(self._behind_s, timing.OVERLOAD_S))
         return min(max(silence_s, way_s) + late_s, SILENCE_S)
