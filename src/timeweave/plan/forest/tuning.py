@@ -91,4 +91,4 @@ CLOSING_S_PER_NODE, CLOSING_S_PER_CALL_LINK = 1.2e-6, 6e-8
 CLOSING_PLANTINGS = 2.0  # or so many times what planting took, which follows a busy machine
 # With many calls, it is timed on one in so many. The slack is for listing sends, and for what all
 # cores share. It covers the steps that only the whole job has, such as adding up the shares.
-REHEARSED_ONE_IN, REHEARSAL_SLACK = 32, (3.0, 2.0)
+REHEARSED_ONE_IN, REHEARSAL_SLACK = 32, (1.5, 2.3)
