@@ -107,7 +107,7 @@ def test_a_call_waits_for_a_plan_if_the_tree_would_not_do(reason):
     block = 1 << 15 if reason == "long" else 16
     topology = line(4, 1 << 20) if reason == "relays" else RACKS
     job = start("all-gather", 1, lambda _: block, topology=topology)
-    outline = Outline(shape_of(*seats_of(job.membership)), "all-gather", 64 * job.size, False, 0)
+    outline = Outline(shape_of(*seats_of(job.membership)), "all-gather", 64 * job.size, False, None)
     fields = {"limits": {"has_limits": True}, "submitted": {"outlines": [outline]}}
     job.network.controller.fields = fields.get(reason, {})
     assert not any(finish(job))

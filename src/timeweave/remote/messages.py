@@ -71,12 +71,13 @@ class Outline(msgspec.Struct, frozen=True, array_like=True):
     collective: Collective
     size: int  # for a matrix, the mean of its rows
     any_counts: bool  # it has a matrix, or is `varying`
-    top_k: int  # 0 unless it has experts
+    experts: Experts | None
 
     def serves(self, key: PlanKey) -> bool:
         """Whether some call of this kind fits it, in a group of its shape."""
-        top_k, size = key.experts.top_k if key.experts else 0, self.size
-        if key.direct or (self.collective, self.top_k) != (key.collective, top_k):
+        own_top_k, top_k = (it.experts.top_k if it.experts else 0 for it in (self, key))
+        size = self.size
+        if key.direct or (self.collective, own_top_k) != (key.collective, top_k):
             return False
         least, most = key.calls or (key.size, key.size)
         if key.varying and not top_k:  # all calls with counts are one kind, smaller ones too

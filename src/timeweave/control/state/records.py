@@ -88,9 +88,9 @@ class Demand(msgspec.Struct, frozen=True, omit_defaults=True, cache_hash=True, d
 
     @cached_property
     def outline(self) -> Outline:
-        size, top_k = self.size or self.matrix_size, self.experts.top_k if self.experts else 0
+        size = self.size or self.matrix_size
         any_counts = self.size is None or (self.varying and size > 0)
-        return Outline(self.shape, self.collective, size, any_counts, top_k)
+        return Outline(self.shape, self.collective, size, any_counts, self.experts)
 
     @property
     def is_wide(self) -> bool:

@@ -30,6 +30,7 @@ from timeweave.protocol.agree.versions.predecessors import NONE, Schedules
 from timeweave.protocol.calls import VARYING_KEY, Roster, plan_key, plan_size
 from timeweave.protocol.exchange import tree
 from timeweave.protocol.exchange.direct import origin, published, summarize, use_of
+from timeweave.protocol.exchange.experts.call import key_of
 from timeweave.protocol.exchange.passes import can_carry, passes_needed
 from timeweave.protocol.exchange.trimmed import is_trimmed, trimmed_name
 from timeweave.protocol.fabric import Fabric
@@ -95,6 +96,8 @@ def submitted_kinds(steering: Steering, roster: Roster) -> dict[str, PlanKey]:
     for outline in _outlines(steering, roster):
         size = plan_size(outline.size, roster.size)
         key = VARYING_KEY if outline.any_counts else f"{outline.collective} {size}"
+        if it := outline.experts:
+            key = key_of(it.count, it.top_k, it.tokens, it.token_bytes)
         if outline.serves(wanted := plan_key(key, size, roster.size)):
             kinds[key] = wanted
     return kinds
@@ -202,7 +205,7 @@ class Versions:
             return True
         if DIRECT_KEY in self._coming and DIRECT_KEY not in active and not kind.asked:
             return True  # it takes only a round trip
-        kind.asked = kind.asked or self._submitted or not self._is_short(wanted)
+        kind.asked = kind.asked or self._is_submitted(wanted) or not self._is_short(wanted)
         if not kind.asked and key not in active:
             if following := self._coming.get(DIRECT_KEY):  # of which no later orders need speak
                 self._expect(key, use_of(following[0], self._roster, wanted.collective))
@@ -391,6 +394,10 @@ class Versions:
         return is_pairwise and self._revise(
             {key: tree.tree_name(self._roster, wanted.collective)}, lent=True
         )
+
+    def _is_submitted(self, key: PlanKey) -> bool:
+        """Whether the controllers may have a schedule for it already."""
+        return self._submitted and (self._steering == Steering() or self._may_fit_job(key))
 
     def _may_fit_job(self, key: PlanKey) -> bool:
         if self._steering == Steering():  # it has had no orders yet

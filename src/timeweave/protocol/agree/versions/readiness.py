@@ -13,7 +13,7 @@ import numpy as np
 from timeweave.protocol.advice import Steering
 from timeweave.protocol.agree.commit.member import Member
 from timeweave.protocol.agree.context import Context
-from timeweave.protocol.agree.versions.choice import submitted_kinds
+from timeweave.protocol.agree.versions.choice import DIRECT_KEY, submitted_kinds
 from timeweave.protocol.slices import Slice
 
 GAP_S = 0.005  # between looks, and between turns of work
@@ -48,11 +48,13 @@ class Readiness:
         while True:
             table = member.table
             kinds = submitted_kinds(table.steering, context.roster)
-            is_whole = table.steering != Steering() and kinds.keys() <= table.active.keys()
+            # A dispatch begins with short calls.
+            keys = [*kinds, *[DIRECT_KEY] * any(kind.experts for kind in kinds.values())]
+            is_whole = table.steering != Steering() and all(key in table.active for key in keys)
             if is_whole or (context.now() > self._began_s + ANSWER_S and not table.coming):
                 break
             yield True
-        for key in kinds:
+        for key in keys:
             if part := context.site.slices.get(member.table.active.get(key, "")):
                 yield from self._connect(part)
 

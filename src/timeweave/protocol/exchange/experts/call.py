@@ -48,15 +48,16 @@ class TokenCall:
         self.cost_bytes = (
             sum(lengths) // routing.row_bytes * max(routing.row_bytes, LEAST_ROW_BYTES)
         )
-        sizes = max(-(-routing.total // firsts[-1]), 1), max(routing.row_bytes, LEAST_ROW_BYTES)
-        tokens, row_bytes = (1 << (size - 1).bit_length() for size in sizes)
-        # The calls that share a schedule. A dispatch and its combine usually do.
-        self.key = _key(routing.experts, min(routing.top_k, routing.experts), tokens, row_bytes)
+        tokens = -(-routing.total // firsts[-1])
+        self.key = key_of(routing.experts, routing.top_k, tokens, routing.row_bytes)
 
 
 @lru_cache(64)
-def _key(count: int, top_k: int, tokens: int, row_bytes: int) -> str:
-    return _KEY + msgspec.json.encode(Experts(count, top_k, tokens, row_bytes)).decode()
+def key_of(count: int, top_k: int, tokens: int, row_bytes: int) -> str:
+    """Names the calls that share a schedule. A dispatch and its combine usually do."""
+    sizes = max(tokens, 1), max(row_bytes, LEAST_ROW_BYTES)
+    tokens, row_bytes = (1 << (size - 1).bit_length() for size in sizes)
+    return _KEY + msgspec.json.encode(Experts(count, min(top_k, count), tokens, row_bytes)).decode()
 
 
 def experts_in(key: str) -> Experts | None:
