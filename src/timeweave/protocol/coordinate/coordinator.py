@@ -470,9 +470,8 @@ class Coordinator:
         advice = self._common_advice(hosts, dealing, now)
         advice.is_contested = self._is_contested
         advice.divides = bool(self._ratings) and traffic.is_contested(now - tuning.SILENT_S, "job")
-        may_rest = hosts >= tuning.QUIET_HOSTS and not links.is_restless
-        if self._ratings:
-            may_rest = not (self._ratings.is_unsure or links.aside.any())
+        # Connections have no windows that would mend a wrong pace meanwhile.
+        may_rest = bool(self._ratings and not (self._ratings.is_unsure or links.aside.any()))
         if times := self._quiet.times(may_rest and not frozen, links, traffic, self.round_s):
             advice.alert_s, self.round_s = self.round_s, times * self.round_s
             advice.round_s = self.round_s

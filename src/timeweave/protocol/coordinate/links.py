@@ -163,11 +163,6 @@ class Links:
         self.drain[:] = self._jammed[:] = 0
 
     @property
-    def is_restless(self) -> bool:
-        """Whether some link needs every round: it is dead, or probed, or its queue is long."""
-        return bool((self.dead | self.probes.on | (self.drain > tuning.SLOW_SPARE)).any())
-
-    @property
     def has_stand_in(self) -> np.ndarray:
         return self._parallels.others(1.0 * ~self.dead) > 0
 
