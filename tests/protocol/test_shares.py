@@ -44,6 +44,14 @@ def test_a_small_step_has_as_much_as_a_large_one_however_far_that_is(position):
     assert parts(step(100, position=position), step(1)) == pytest.approx([0.5, 0.5])
 
 
+def test_a_crowd_of_small_steps_does_not_slow_a_large_one_that_needs_little_of_their_link():
+    owner, link = np.r_[0, 0:17], np.r_[0, [1] * 17]
+    load, ones = np.r_[10, 1, [0.1] * 16], np.ones(17)
+    speeds = share(Claims(owner, link, load, 0 * ones, ones, 0 * ones, ones < 0), np.ones(2))
+    assert speeds[0] == pytest.approx(0.1, rel=0.02)
+    assert load[1:] @ speeds == pytest.approx(1, rel=0.02)
+
+
 def test_a_step_on_another_link_is_not_held_back():
     assert parts(step(2), step(1, link=1)) == pytest.approx([1, 1])
 

@@ -116,10 +116,23 @@ class _Needs:
             large = length * tuning.PEERS >= 1
             left = np.maximum(1 - self._claims.position, tuning.LEAST_LEFT)
             left_s = size_s * left * large / np.maximum(length, SOONEST)
-            parts = np.where(large, left_s / _greatest(left_s, job)[job], 1)
+            parts = left_s / _greatest(left_s, job)[job]
+            if not large.all():
+                parts = np.where(large, parts, self._small_parts(parts / size_s, ~large / size_s))
             closing = np.where(large, _greatest(large & ~closing, job)[job] == 0, closing)
             weights = weights * parts / (self._crowding(parts) if job.any() else 1)
         return weights * np.where(closing, tuning.CLOSING_WEIGHT, 1)
+
+    def _small_parts(self, large: np.ndarray, small: np.ndarray) -> np.ndarray:
+        """Given speeds for the large flows alone, and for the small ones.
+
+        A job's small flows together have as much of a link as its large ones, or all that those
+        leave of it. So however many they are, they slow no large flow that needs under half.
+        """
+        pair, owner = self._pair if self.job.any() else self._link, self._owner
+        theirs, own = (np.bincount(pair, self._need_s * it[owner])[pair] for it in (large, small))
+        whole = _greatest(theirs, self.job[owner])[self.job[owner]]
+        return 1 / _greatest(own / np.maximum(theirs, whole - theirs), owner).clip(1e-9)
 
     def _takes_s(self) -> np.ndarray:
         """About how long each flow would take, if its job's flows had equal parts of each link."""
