@@ -20,7 +20,7 @@ from timeweave.model.documents import require
 from timeweave.pump import library
 
 OWN, PUMP = Path(__file__).with_name("native"), Path(library.__file__).with_name("native")
-REPLACED = ("buffers.c", "pieces.c", "space.c", "sums.c", "tokens.c")
+REPLACED = ("buffers.c", "pieces.c", "runs.c", "space.c", "sums.c", "tokens.c")
 FLAGS = [
     *("-std=gnu11", "-O3", "-g", "-flto=auto", "-fno-math-errno", "-ffp-contract=off", "-pthread"),
     *("-shared", "-fPIC", "-fvisibility=hidden", "-Wl,--no-undefined"),

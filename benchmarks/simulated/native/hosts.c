@@ -44,6 +44,7 @@ static bool expand(void *packer, const uint8_t *code, size_t size, uint8_t *payl
 
 API void sim_host(uint32_t index, Pump *pump, double epoch_s, double drift) {
     pump->codec.create = no_packer, pump->codec.encode = shrink, pump->codec.decode = expand;
+    pump->limits.spare_bytes = 0; /* all hosts share the spare rooms */
     hosts[index] = (Host){.pump = pump, .epoch_s = epoch_s, .drift = drift, .due_s = INFINITY, .wake_s = INFINITY};
 }
 

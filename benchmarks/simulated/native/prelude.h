@@ -17,8 +17,9 @@ static inline double lesser(double a, double b) { return a < b ? a : b; }
 
 /* A payload is only a mark, which is all that a long copy takes of it. */
 #define PAYLOAD_MARK "no payload here"
+enum { COPIED_BYTES = 2048 };
 void *copy_up_to_payload(void *to, const void *from, size_t length);
 static inline void *copy_bytes(void *to, const void *from, size_t length) {
-    return length > 2048 ? copy_up_to_payload(to, from, length) : memcpy(to, from, length);
+    return length > COPIED_BYTES ? copy_up_to_payload(to, from, length) : memcpy(to, from, length);
 }
 #define memcpy copy_bytes
