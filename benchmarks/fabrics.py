@@ -108,6 +108,18 @@ def training(
     return {"groups": [experts, sums, *[weights] * gathers]}
 
 
+def whole_step(topology: Topology, tokens: int = 1024, gradients_bytes: int = 32 * MIB) -> Json:
+    """Dispatches and combines, sums, gathers and a pipeline's sends, all at once."""
+    hosts = len(topology.hosts)
+    experts = {"hosts_per_group": 8, "experts": 64, "top_k": 4, "tokens": tokens}
+    experts |= {"token_bytes": 7168}
+    shards = {"size": gradients_bytes, "hosts_per_group": hosts // 8, "stride": 8}
+    stages = {"size": gradients_bytes // 4, "hosts_per_group": 4, "stride": hosts // 4}
+    kinds = {"dispatch": experts, "combine": experts, "reduce-scatter": shards}
+    kinds |= {"all-gather": shards, "send": stages}
+    return {"groups": [{"name": kind, "collective": kind} | it for kind, it in kinds.items()]}
+
+
 def _whole(collective: str) -> Callable[[Topology], Json]:
     return lambda _: {"collective": collective, "size": 120 * MIB}
 
@@ -120,6 +132,8 @@ JOBS: dict[str, tuple[Callable[[], Topology], Callable[[Topology], Json]]] = {
     "rails-full": (lambda: rails(64, 64, 8, 32), lambda t: training(t, 16, gathers=True)),
     "dragonfly-full": (lambda: dragonfly(16, 16, 16), lambda t: training(t, 16, gathers=True)),
     "pods-8192": (lambda: pods(32, 16, 16, 16, 8), lambda t: training(t, 16)),
+    "rails-step": (lambda: rails(4, 32, 4, 4, gbps=100), whole_step),
+    "dragonfly-step": (lambda: dragonfly(8, 4, 4), whole_step),
     "rails-gather": (lambda: rails(4, 64, 8, 64, thinning=1), _whole("all-gather")),
     "rails-reduce": (lambda: rails(4, 64, 8, 64, thinning=1), _whole("reduce-scatter")),
 }

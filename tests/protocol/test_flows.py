@@ -16,7 +16,7 @@ def test_late_advice_is_taken_for_the_step_that_it_names():
     flow.begin(0, 100, 8 << 20)
     flow.begin(1, 1e6, 800)
     flow.learn(Pace(flow.id, 0, 50, 50, 0.5, Deal.AS_IT_IS), 0.01)
-    assert flow.opening(100, 0.1, 8 << 20, 0, False)[1] == pytest.approx(50)
+    assert flow.opening(100, 0.1, 8 << 20, 1, False)[1] == pytest.approx(50)
 
 
 def test_a_slow_step_gets_advice_after_a_quick_one():

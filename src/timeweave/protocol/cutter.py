@@ -23,6 +23,7 @@ CAPPED_FRAME_S, MIN_CAPPED_FRAME_BYTES = 0.03, 4 << 10
 MIN_BOND_FRAME_BYTES = 8 << 10  # it matters only on cables of under 130 Mb/s
 SPRAYED_FRAME_S, LEAST_SPRAYED_FRAMES = 40e-6, 8  # on the slowest link; and of a usual chunk
 MOST_SPRAYED_BYTES = 1 << 20  # of a frame, which should still fit a core's cache
+SPRAYED_FRAME_SHARE = 0.0005  # of a link's bytes, or a long step's tables would take megabytes
 TREE_FRAME_S = 0.03  # the longest that a tree's frame may take, to halve their number
 EVEN_CREDIT = 0.15  # beside 1 by need, since counts and routes may change
 MAX_SUM_ROOM_BYTES = 256 << 20
@@ -176,6 +177,7 @@ class SliceCutter:
         if topology.routing == "ecmp" and not trees and len(used):
             # Windows keep datagrams' queues short, and each frame costs the agent's own thread.
             quick_bytes = topology.rate[used].min() * SPRAYED_FRAME_S
+            quick_bytes = max(quick_bytes, SPRAYED_FRAME_SHARE * link_bytes.max())
             few_bytes = np.median(length) / LEAST_SPRAYED_FRAMES
             frame_bytes = max(frame_bytes, min(quick_bytes, few_bytes, MOST_SPRAYED_BYTES))
         if topology.routing == "ecmp" and frame_bytes > tuning.BURST_BYTES:

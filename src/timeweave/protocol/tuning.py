@@ -86,6 +86,7 @@ UNEVEN_DRAIN = 0.15  # one link's beyond the others', from which frames leave a 
 SLOW = 0.7  # a link with less of its planned rate is worth a way round through relays
 
 # Sharing links among steps
+RIVALS_S = 0.0005  # the least between two divisions by a host, each of which costs a tenth of it
 OPENING = 0.15  # of a step: by then the others that began with it have been heard
 PEERS = 3  # a job's steps end together if its longest takes no more than so many times each
 LEAST_LEFT = 0.01  # of a step, which is taken to remain, so that none is left without a part
@@ -115,8 +116,7 @@ QUIET_ROUNDS = 3  # a host that has not reported for so many gets no advice
 REPORT_WAITS = 2  # and for so many times the longest wait of a report
 QUORUM = 0.9  # of a group's hosts, that must have told their loads before it gets a speed
 SPLIT = 0.8  # and that must go on telling, for its links to be measured
-# A *quiet* round follows one that changed nothing. Any host that meets trouble cuts it short.
-QUIET_HOSTS = 48  # fewer hosts' reports together take under a core
+# Where switches hash, a *quiet* round follows one that changed nothing. Trouble cuts it short.
 QUIET_TIMES = 6  # as long as a usual round, at most
 QUIET_SPEED = 0.03  # a step's speed wavers by less while its queues are steady
 ALARM_TRIPS = 1.3  # trouble is a frame that takes so many times the longest recent trip,

@@ -72,24 +72,27 @@ class Choices:
         self._unspared: list[int] = []  # peers whose spares are out of date
         self._rounded: frozenset[int] = frozenset()  # the slow links for which relays were sought
 
-        self.rate = self.fabric.topology.rate.copy()  # as planned for
-        self.rate[part.links["link"]] = part.links["bytes_per_s"]
         latency_s = self.fabric.topology.latency_ps[part.sends.links] / 1e12
         round_trips_s = 2 * np.bincount(part.sends.owners, latency_s)
         self.round_trip_s = float(round_trips_s.max(initial=0))
-        self.limits = Windows(self.fabric, part).limits
+        self.limits = Windows(self.fabric, part, paths.sprays).limits
         busy_s = part.links["bytes"] / part.links["bytes_per_s"]
         # The links whose loads a coordinator must hear of, if dealing changes them.
-        self.notable_links = np.ones(len(self.rate), bool)
+        self.notable_links = np.ones(paths.link_count, bool)
         self.notable_links[part.links["link"]] = busy_s > tuning.ROOMY * summary.busiest_s
         self._reflexes, self.headroom = False, 0.0
         if len(busy_s):
             _, size, _, senders = busiest = part.links[busy_s.argmax()]
             queue_s = tuning.POLICY.full_queue_bytes / self.fabric.rate[busiest["link"]]
             shallow = queue_s < tuning.SHALLOW_S
-            self._reflexes = shallow and size / summary.frame_bytes / senders >= tuning.REFLEX_TURNS
-            # Those who have the rest of a link are taken to bring as many senders for their parts.
             whole = self.fabric.topology.rate[part.links["link"]]
+            # Beside other groups it loses packets however well it is paced, and TCP alone is slow
+            # to repeat a connection's last ones.
+            is_shared = (part.links["bytes_per_s"] < tuning.SLOW * whole).any()
+            is_shared &= size > tuning.BRIEF_BYTES and not self.is_wide
+            has_turns = size / summary.frame_bytes / senders >= tuning.REFLEX_TURNS
+            self._reflexes = shallow and (has_turns or is_shared)
+            # Those who have the rest of a link are taken to bring as many senders for their parts.
             crowd = (part.links["senders"] * whole / part.links["bytes_per_s"]).max()
             crowded = crowd * summary.frame_bytes > tuning.POLICY.full_queue_bytes
             headroom = RELAYED_HEADROOM if summary.relayed else tuning.HEADROOM
@@ -101,6 +104,19 @@ class Choices:
     @property
     def unfinished(self) -> bool:
         return bool(self._unrounded or self._unspared or (self._narrow and self._widens_all))
+
+    @cached_property
+    def rate(self) -> np.ndarray:
+        """Each link's, as planned for."""
+        rate = self.fabric.topology.rate.copy()
+        rate[self.part.links["link"]] = self.part.links["bytes_per_s"]
+        return rate
+
+    def path_rate(self, path: Path) -> float:
+        """As planned for. Unlike `rate`, this keeps no table of all the fabric's links."""
+        links = self.part.links
+        planned = links["bytes_per_s"][(links["link"][:, None] == path).any(axis=1)]
+        return float(planned.min(initial=min(self.fabric.rate[link] for link in path)))
 
     @cached_property
     def outsiders(self) -> frozenset[int]:

@@ -27,7 +27,6 @@ class Allowed(Protocol):
 
     fabric: Fabric
     part: Slice
-    rate: np.ndarray
     notable_links: np.ndarray
 
     @property
@@ -36,3 +35,5 @@ class Allowed(Protocol):
     def nodes(self) -> Collection[int]: ...
     @property
     def forbidden(self) -> Mapping[int, float]: ...
+    @property
+    def rate(self) -> np.ndarray: ...

@@ -48,7 +48,7 @@ def scarce_links(choices: Choices, as_planned: bool) -> Scarce:
     """In a step that does not go as planned, any link may be the one that limits it."""
     known = _scarce.setdefault(choices, {})
     if as_planned not in known:
-        sends, receives, count = choices.part.sends, choices.part.receives, len(choices.rate)
+        sends, receives, count = choices.part.sends, choices.part.receives, choices.paths.link_count
         links, incoming = np.zeros((2, choices.paths.net.link_count), bool)
         links[:count] = choices.notable_links | (not as_planned)
         links[list(choices.capped)] = True

@@ -15,7 +15,7 @@ from functools import partial
 from math import inf
 
 from timeweave.protocol import tuning
-from timeweave.protocol.send.flow import Flow, Party
+from timeweave.protocol.send.flow import Flow
 from timeweave.protocol.send.sending import Sending
 from timeweave.protocol.world import World
 
@@ -49,10 +49,6 @@ class Precedence:
             priority > party.priority and at_s > since_s and job == party.job
             for (job, priority), at_s in self._seen_s.items()
         )
-
-    def rivals(self, party: Party) -> int:
-        """The paced steps that would not give way to this group's."""
-        return sum(not (it.brief or party.outranks(it.flow.party)) for it in self._open)
 
     def add(self, sending: Sending, planned_s: float) -> None:
         now, party = self._world.now(), sending.flow.party

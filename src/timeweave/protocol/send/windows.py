@@ -7,6 +7,7 @@ their windows are worked out once for each rate.
 from __future__ import annotations
 
 from collections.abc import Mapping
+from functools import lru_cache
 
 import numpy as np
 
@@ -17,8 +18,16 @@ from timeweave.protocol.slices import Slice
 Limits = tuple[np.ndarray, np.ndarray]  # a route's shares and windows
 
 
+@lru_cache(16)
+def _even_credits(fabric: Fabric, hosts: int) -> Limits:
+    """Datagrams have windows of their own, so versions with no relay can all share these."""
+    limits = np.zeros((2, len(fabric.rate) + fabric.table.host_count), np.float32)
+    limits[1, len(fabric.rate) :] = fabric.topology.relay_buffer / hosts
+    return limits[0], limits[1]
+
+
 class Windows:
-    def __init__(self, fabric: Fabric, part: Slice) -> None:
+    def __init__(self, fabric: Fabric, part: Slice, sprays: bool) -> None:
         self._fabric, self._part, sends, links = fabric, part, part.sends, part.links
         sent = sends.along(sends.rows["path"], sends.rows["length"])
         own = np.bincount(sends.links, sent, len(fabric.rate))[links["link"]]
@@ -28,10 +37,13 @@ class Windows:
         # A tree's senders take turns on a link.
         self._share = share if part.summary.collective == "all-to-all" else np.sqrt(share)
         self._as_planned: Limits | None = None
+        self._sprays = sprays
 
     def limits(self, slow: Mapping[int, float], haste: int, excess: float) -> Limits:
         """`haste` is the step's speed over the planned one, and `excess` this host's load."""
-        if slow or haste > 1 or excess > 1:
+        if self._sprays and not self._part.relay_credit:
+            return _even_credits(self._fabric, len(self._part.summary.hosts))
+        if not self._sprays and (slow or haste > 1 or excess > 1):
             return self._limits(slow, haste, max(excess, 1))
         self._as_planned = self._as_planned or self._limits({}, 1, 1)
         return self._as_planned

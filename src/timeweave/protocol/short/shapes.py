@@ -95,7 +95,7 @@ class Shape:
         if flow.packing.begin(step, compiled.could_pack) != ran.packs:
             return False
         planned = compiled.speed, compiled.lead, compiled.work_bytes
-        self.c.lead, speed = flow.opening(*planned, ran.rivals, sprays=True)
+        self.c.lead, speed = flow.opening(*planned, ran.crowding, sprays=True)
         self.c.speed = max(speed, 1 / (tuning.LONGEST_PACE_RATIO * compiled.planned_s))
         self.c.ratio = flow.packing.ratios.sent
         return True
