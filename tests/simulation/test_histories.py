@@ -45,10 +45,7 @@ def test_a_history_that_once_broke_a_promise(seed):
     assert run_history(seed) != OUTLASTED
 
 
-STORMED = still_open("frames get through too seldom", f"^{OUTLASTED}$")
-
-
-@pytest.mark.parametrize("seed", [2007, pytest.param(2041, marks=STORMED)])
+@pytest.mark.parametrize("seed", [2007, 2041])
 def test_a_history_with_gateways_that_once_broke_a_promise(seed):
     require(run_history(seed, gateways=True) != OUTLASTED, OUTLASTED)
 

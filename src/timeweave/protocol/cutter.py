@@ -24,6 +24,9 @@ MIN_BOND_FRAME_BYTES = 8 << 10  # it matters only on cables of under 130 Mb/s
 SPRAYED_FRAME_S, LEAST_SPRAYED_FRAMES = 40e-6, 8  # on the slowest link; and of a usual chunk
 MOST_SPRAYED_BYTES = 1 << 20  # of a frame, which should still fit a core's cache
 SPRAYED_FRAME_SHARE = 0.0005  # of a link's bytes, or a long step's tables would take megabytes
+# A sum's piece that is shorter than the first is mostly its header and its answer. Frames of
+# the second size are still short enough to keep a deep tree's pipeline full.
+TINY_PIECE_BYTES, JOINED_FRAME_BYTES = 160, 2048
 TREE_FRAME_S = 0.03  # the longest that a tree's frame may take, to halve their number
 EVEN_CREDIT = 0.15  # beside 1 by need, since counts and routes may change
 MAX_SUM_ROOM_BYTES = 256 << 20
@@ -114,7 +117,6 @@ class SliceCutter:
         workload, topology = schedule.workload, schedule.workload.topology
         host_count, link_count = len(topology.hosts), len(topology.rate)
         self._schedule, self._repeats = schedule, listed_repeats(schedule)
-        self._end_ps = schedule.send_end_ps if self._repeats > 1 else schedule.stream_end_ps
         self._edges = edges = AllEdges(schedule)
         self._sends = _Grouped(edges.sender, host_count)
         self._receives = _Grouped(edges.receiver, host_count)
@@ -132,6 +134,13 @@ class SliceCutter:
             if (holds := inbound > 0).any():
                 room = float((topology.relay_buffer[holds] / inbound[holds]).min())
                 pass_size = max(room, 1.0) * (workload.size or 0)
+        # Only room for sums is granted piece by piece. Without that, tiny pieces can share frames.
+        is_fine = self._repeats > 1 and length.sum() < TINY_PIECE_BYTES * self._repeats * len(
+            length
+        )
+        if is_joined := is_fine and not self._gated.any():
+            self._repeats = 1
+        self._end_ps = schedule.send_end_ps if self._repeats > 1 else schedule.stream_end_ps
         pieces = np.minimum(length, self._repeats)
         most_edges = max(
             int(np.bincount(end, pieces).max(initial=1)) for end in (edges.sender, edges.receiver)
@@ -183,6 +192,8 @@ class SliceCutter:
         if topology.routing == "ecmp" and frame_bytes > tuning.BURST_BYTES:
             frame_bytes -= frame_bytes % tuning.BURST_BYTES
         long_ps = int((topology.latency_ps * long_links(topology))[used].max(initial=0))
+        if is_joined:
+            frame_bytes = min(frame_bytes, JOINED_FRAME_BYTES)
         if long_ps:
             frame_bytes = min(frame_bytes, LONG_FRAME_BYTES)
         ceiling = topology.ceiling[schedule.route_links].min(initial=np.inf)
