@@ -41,16 +41,20 @@ def collective(name: str, length: int, group: Any, empty: Callable[[int], Any]) 
     out = data if name == "all_reduce" else empty(length // size if "scatter" in name else length)
     options = {"op": dist.ReduceOp.MAX} if name == "all_reduce" else {}  # which can be repeated
     tensors = (data,) if out is data else (out, data)
+    # Constants would pack to nothing. These are the same on every rank, and their sums are exact.
+    block = torch.from_numpy(
+        np.random.default_rng(0).integers(1 << 20, size=length // size)
+    ).float()
 
     def is_right(turn: int) -> bool:
         terms = torch.arange(size, dtype=torch.float32)[:, None] + turn
-        if "reduce" not in name:
-            return bool(out.view(size, -1).eq(terms).all())
-        return bool(out.eq(terms.max() if options else terms.sum()).all())
+        if "scatter" in name:
+            return out.equal(size * block + terms.sum())
+        return bool(out.view(size, -1).eq(block + (terms.max() if options else terms)).all())
 
     method = getattr(dist, name)
     return (
-        lambda turn: data.fill_(rank + turn),
+        lambda turn: data.view(-1, len(block)).copy_(block + (rank + turn)),
         lambda: method(*tensors, group=group, **options),
         is_right,
     )
