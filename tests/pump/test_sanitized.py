@@ -62,9 +62,9 @@ def test_datagrams_survive_loss_repeats_disorder_damage_and_restarts(sanitizers,
 
 
 @pytest.mark.parametrize("sanitizers", [MEMORY, "thread"])
-def test_datagrams_on_sockets_survive_drops_noise_and_sudden_stops(sanitizers, tmp_path):
+def test_datagrams_and_bursts_on_sockets_survive_drops_noise_and_sudden_stops(sanitizers, tmp_path):
     for counts in findings("sockets", sanitizers, 120, tmp_path):
-        assert counts["exact"] > 60 and counts["stopped"] > 5 and counts["noise"] > 60
+        assert counts["exact"] > 45 and counts["stopped"] > 2 and counts["noise"] > 45
 
 
 @pytest.mark.parametrize("sanitizers", [MEMORY, "thread"])

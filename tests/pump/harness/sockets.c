@@ -2,6 +2,7 @@
  *
  *     sockets SEED STEPS
  *
+ * Some pumps use TCP instead, behind a narrow window, so that overdue frames leave in bursts.
  * Noise comes to the same port, some of it with the ticket. Buffers are freed the moment that a run has
  * stopped. A step that is left to finish must be exact.
  */
@@ -9,6 +10,7 @@
 #include "datagrams.h"
 
 #include <arpa/inet.h>
+#include <netinet/tcp.h>
 #include <netinet/udp.h>
 #include <poll.h>
 #include <time.h>
@@ -24,6 +26,23 @@ static Net *net;
 static long long exact, stopped, noise;
 
 static void set(int fd, int level, int option, int value) { CHECK(!setsockopt(fd, level, option, &value, sizeof value)); }
+
+static void connect_lane(const uint8_t *lane) {
+    struct sockaddr_in place = {.sin_family = AF_INET, .sin_addr = home.sin_addr};
+    int listener = socket(AF_INET, SOCK_STREAM, 0), ends[] = {socket(AF_INET, SOCK_STREAM, 0), -1};
+    CHECK(!bind(listener, (struct sockaddr *)&place, sizeof place) && !listen(listener, 1));
+    getsockname(listener, (struct sockaddr *)&place, &(socklen_t){sizeof place});
+    set(ends[0], SOL_SOCKET, SO_SNDBUF, 1 << (16 + below(4)));
+    CHECK(!connect(ends[0], (struct sockaddr *)&place, sizeof place));
+    ends[1] = accept(listener, NULL, NULL);
+    close(listener);
+    for (uint8_t far = 0; far < 2; far++) {
+        uint8_t name[NAME_BYTES] = {[LANE_BYTES] = far};
+        memcpy(name, lane, LANE_BYTES);
+        set(ends[far], IPPROTO_TCP, TCP_NODELAY, 1), set(ends[far], SOL_SOCKET, SO_TIMESTAMPNS, 1);
+        pump_attach(pump, name, ends[far], NULL, 0);
+    }
+}
 
 static void open_pump(int turn) {
     static const int32_t sizes[] = {1472, 8972, 65000};
@@ -42,10 +61,12 @@ static void open_pump(int turn) {
     uint16_t port = ntohs(home.sin_port);
     CHECK(pump_spray(pump, &(Spraying){any(), sizes[turn % (int)COUNT(sizes)], 65000, SOURCES, port}));
     net = pump_net(pump, 2, 1, &policy);
-    CHECK(pump_net_spray(pump, net, 1));
+    bool sprays = turn % 5 < 3;
+    CHECK(pump_net_spray(pump, net, sprays) == sprays);
     for (uint8_t i = 0; i < LANES; i++) {
         uint8_t lane[LANE_BYTES] = {127, 0, 0, 1, 127, 0, 0, 1, (uint8_t)port, (uint8_t)(port >> 8), i};
         CHECK(pump_path(pump, net, 0, (int32_t[]){0}, 1, lane, 1, 1e-6, 1e9) == i);
+        if (!sprays) connect_lane(lane);
     }
     pump_group(pump, 1, 0, 0);
 }
@@ -80,7 +101,7 @@ static void step(uint32_t number) {
     Segment segments[] = {{0, 0, size}, {1, 0, size}};
     Program *program = pump_program(rows, 2 * frames, segments, 2, NULL, 0, NULL, 0, 2, (Arithmetic){NO_SUM, SUM, 1, 0, 0});
     int64_t buffers[] = {(intptr_t)data, size, (intptr_t)out, size};
-    static const float shares[] = {1e9f, 1e9f}, windows[] = {1e9f, 1e9f};
+    static const float shares[] = {1e6f, 1e6f}, windows[] = {1e5f, 1e5f};
     Start how = {1, number, 7, 0, one_in(4) ? SHORT : WIDE, 1, 100, INFINITY, {paths, shares, windows, NULL, 0.002}, buffers, {NULL, 1}};
     Run *run = pump_start(pump, program, net, &how, number, NULL);
     CHECK(run);
