@@ -102,7 +102,7 @@ manual "describe the network"
 job_ran
 echo "The job ran."
 
-# Again, with both ports in the topology, and enough bytes to tell that both carry them.
+# Again, with both ports in the topology, and enough random bytes to tell that both carry them.
 python3 - >topology.json <<'F'
 import json
 hosts = [{"name": f"gpu{i}.lab"} for i in (1, 2)]
@@ -115,7 +115,7 @@ ours delete job hello --cascade=foreground
 sent() { ip netns exec "$1" cat "/sys/class/net/$2/statistics/tx_bytes"; }
 declare -A before
 for node in n1 n2; do for port in eth0 eth1; do before[$node$port]=$(sent $node $port); done; done
-sed 's/^\( *\)print(.*/\1for _ in range(10): group.all_gather(np.empty(2 << 20), np.ones(1 << 20))\n&/' \
+sed 's/^\( *\)print(.*/\1for _ in range(10): group.all_gather(np.empty(16 << 20, "u1"), np.random.randint(256, size=8 << 20, dtype="u1"))\n&/' \
   examples/deploy/kubernetes-job.yaml | kubectl apply -f -
 job_ran
 for node in n1 n2; do for port in eth0 eth1; do
