@@ -210,3 +210,8 @@ The misdating was a known issue, and we had thought it harmless. Now no datagram
 
 On healthy ports a host sent 8.1 MB in 8,900 packets for 7.3 MB of payload, so headers and receipts take 10%, where TCP's take about 5%. That is most of the gap in the first row.
 Beside the slow port `status` named no slow link, but gave several healthy ports as losing 2% of their packets.
+
+## A thousand real agents
+
+**The question.** On one machine, 768 agents use up 32 cores, so their times show only that. Does a job of over 1,000 real agents start, step, and outlive a host and a whole machine,
+and which role is then the limit? Sixteen machines of 4 cores, with 64 agents each, and one for the controller are the fewest that leave the agents more processor time than one machine does.
