@@ -116,27 +116,27 @@ def machine(
     folder: Path, hosts: int, machines: int, index: int, start_s: float, steps: int, log: IO[bytes]
 ) -> None:
     """Run this machine's agents and ranks, and print what each rank saw."""
-    numbers, agents, ranks = (
-        range(hosts * index // machines, hosts * (index + 1) // machines),
-        [],
-        [],
-    )
+    # In order, the first machine would hold the roots of all groups.
+    numbers = np.random.default_rng(0).permutation(hosts)[index::machines].tolist()
+    agents, ranks = {}, []
     try:
         for slot, number in enumerate(numbers):
             words = ["--dir", folder, "--host", f"h{number}", "--cache", folder / f"cache{number}"]
             command = [sys.executable, "-m", "timeweave", "agent", f"--port={7421 + slot}", *words]
-            agents.append(subprocess.Popen(command, stderr=log))
+            agents[number] = subprocess.Popen(command, stderr=log)
             ranks.append(os.fork() or _rank(number, hosts, folder, start_s, steps, 1))
         for pid in ranks:
             os.waitpid(pid, 0)
-        for name, agent in zip(("first agent", "second agent"), agents, strict=False):
+        for name, number in ("the root", 0), ("another agent", hosts // 2):
+            if not (agent := agents.get(number)):
+                continue
             ticks = Path(f"/proc/{agent.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
             rollup = Path(f"/proc/{agent.pid}/smaps_rollup").read_text().splitlines()
             kib = sum(int(row.split()[1]) for row in rollup if row.startswith("Private_"))
             used = f"{sum(map(int, ticks)) / os.sysconf('SC_CLK_TCK')} core-s, {kib >> 10} MiB"
-            click.echo(json.dumps([f"{name}, machine {min(index, 1)}", start_s, time.time(), used]))
+            click.echo(json.dumps([name, start_s, time.time(), used]))
     finally:
-        for agent in agents:
+        for agent in agents.values():
             agent.kill()
 
 
