@@ -215,3 +215,24 @@ Beside the slow port `status` named no slow link, but gave several healthy ports
 
 **The question.** On one machine, 768 agents use up 32 cores, so their times show only that. Does a job of over 1,000 real agents start, step, and outlive a host and a whole machine,
 and which role is then the limit? Sixteen machines of 4 cores, with 64 agents each, and one for the controller are the fewest that leave the agents more processor time than one machine does.
+
+`benchmarks.spread` ran on a92b1bda, with one rank a host, datagrams, an MTU of 1,500 and one controller. A step is an all-to-all of 2 KB a pair in each group of 32 hosts, an all-reduce among all, and `run`'s commit.
+Each row is one run. Other tenants took up to 45% of some machines, and a machine's tunnel carried only about 20,000 packets a second for its 64 agents. So the times say what breaks under scarcity, and not what a real cluster takes.
+
+| Hosts | Change | Outcome |
+|---|---|---|
+| 1,024 | None, with all groups' roots on one machine, twice | **The first all-to-all failed,** after 20 s. In the first run the agents had not all started |
+| 1,024 | Roots spread over the machines | **The same** |
+| 512 | The same | It ran. The first three all-to-alls took 1.6 to 3.9 s, and later ones 0.3 to 0.6 s. One machine sent 38,000 scouts for 10,000 packets of data |
+| 1,024 | A host sends at most 64 scouts a second | It ran: 7 s to connect, and all-to-alls of 1.0 to 2.8 s. After a loss, **each commit took 11 s** |
+| 1,024 | Commits of a wide group go by the tree, too | Commits took about 1 s before and after losses, and all-to-alls 1.0 to 3.4 s. Connecting took 18 s, since agents were still starting |
+
+No byte was wrong. In the last two rows, the next good all-reduce came 13 and 16 s after a host was killed, and 16 and 18 s after a machine's 64 were. About 4 s of that went to telling everyone, 5 s to the reform, and the rest to new subgroups' first calls.
+
+**Scouts fed their own cause.** A peer that answers late counts as silent, and got volleys of scouts. With 31 late peers a host sent 900 small packets a second, of which the tunnels dropped three in four, and so more peers fell silent.
+A host now has one budget for all of its scouts. Our first guess was the layout of roots, and the second row shows that it was wrong.
+
+**A commit was a message from rank 0 to every host,** whenever the launch had a spare or lacked a rank. The 11 s were probably made worse by the trial's crude budget, since each new pair needs a scout.
+Over 64 hosts a commit is now an all-gather on the tree.
+
+Healthy ports were reported dead or slow for a moment in most runs, up to 14 at a time.

@@ -106,7 +106,7 @@ echo "The job ran."
 python3 - >topology.json <<'F'
 import json
 hosts = [{"name": f"gpu{i}.lab"} for i in (1, 2)]
-links = [{"from": f"gpu{i}.lab", "to": "leaf", "gbps": 1, "from_address": f"10.66.0.{port}{i}"}
+links = [{"from": f"gpu{i}.lab", "to": "leaf", "gbps": 0.2, "from_address": f"10.66.0.{port}{i}"}
          for i in (1, 2) for port in (1, 2)]
 print(json.dumps({"hosts": hosts, "switches": [{"name": "leaf"}], "links": links, "routing": "ecmp"}))
 F
@@ -114,7 +114,10 @@ ours exec -i controller-0 -- timeweave topology apply - --dir /run/timeweave <to
 ours delete job hello --cascade=foreground
 sent() { ip netns exec "$1" cat "/sys/class/net/$2/statistics/tx_bytes"; }
 declare -A before
-for node in n1 n2; do for port in eth0 eth1; do before[$node$port]=$(sent $node $port); done; done
+for node in n1 n2; do for port in eth0 eth1; do
+  tc -n $node qdisc add dev $port root tbf rate 200mbit burst 128k limit 1m # or one could carry it all
+  before[$node$port]=$(sent $node $port)
+done; done
 sed 's/^\( *\)print(.*/\1for _ in range(10): group.all_gather(np.empty(16 << 20, "u1"), np.random.randint(256, size=8 << 20, dtype="u1"))\n&/' \
   examples/deploy/kubernetes-job.yaml | kubectl apply -f -
 job_ran

@@ -9,7 +9,8 @@ from tests.client.simulation.test_run import Launch
 from tests.open_bugs import still_open
 from tests.simulation.job import require
 from timeweave import CollectiveError, JobEnded, State
-from timeweave.client.elastic.newcomers import TELL_EVERY
+from timeweave.client.collectives.calls import Calls
+from timeweave.client.elastic.newcomers import LABEL, TELL_EVERY
 from timeweave.control.groups.membership.history import Doubt
 
 
@@ -153,3 +154,22 @@ def test_a_job_outlives_hosts_that_die_while_the_controllers_restart(dead):
         waits = [each.waiting for each in job.cluster.term.rendezvous._meetings.values()]
         require(not any(isinstance(each, Doubt) for each in waits), "the reform was refused")
         job.make_steps(3, within_s=10)
+
+
+def test_a_wide_group_hears_of_its_spare_by_an_all_gather(monkeypatch):
+    monkeypatch.setattr("timeweave.client.elastic.newcomers.CHEAP_PLAN_HOSTS", 1)
+    labels, all_to_all = set(), Calls.all_to_all
+    monkeypatch.setattr(
+        Calls,
+        "all_to_all",
+        lambda calls, *args: labels.add(calls.label) or all_to_all(calls, *args),
+    )
+    with staged(3) as stage:
+        launch = Launch(stage, size=3, spares=1, steps=60, on_failure=(failures := []).append)
+        launch.start()
+        stage.kernel.run(3)
+        stage.cluster.drained.add("h1")
+        drained_at = launch.applied[-1][1]
+        assert launch.one_state(0, 2)["sums"] == [2] * 60 and not failures
+    assert min(step for host, step, _ in launch.applied if host == 2) < drained_at + 8
+    assert LABEL not in labels

@@ -4,6 +4,7 @@ Rank 0 asks the controllers, off the path of the steps, and a step's commit carr
 far. While the launch has spares or lacks a rank, each commit is an all-to-all in which rank 0 sends
 every rank that answer. Otherwise only a spare that has been added can be waiting, so most commits
 are barriers, which send no frame. Now and then one is an all-gather, which needs no other schedule.
+A wide group tells only by an all-gather, whose tree spares rank 0's host a message to each other.
 """
 
 from __future__ import annotations
@@ -17,6 +18,7 @@ import numpy as np
 from timeweave.client.group import Group
 from timeweave.client.session.bell import Bell
 from timeweave.client.session.pending import Pending
+from timeweave.protocol.agree.limits import CHEAP_PLAN_HOSTS
 
 ASK_EVERY_S = 0.25  # the least time between two questions
 TELL_EVERY = 8  # commits, while the launch is whole and has no spares
@@ -32,18 +34,19 @@ class Lookout:
         self._has_seen = self._is_closed = False
         self._bell, self._commits = Bell(), 0
         self._tell: Callable[[], Pending]
-        if group.size < self._seat.identity.size or self._seat.has_spares:
+        expects = group.size < self._seat.identity.size or self._seat.has_spares
+        self._every = 1 if expects else TELL_EVERY
+        if expects and len(set(group.hosts)) <= CHEAP_PLAN_HOSTS:
             self._heard = [np.zeros(1, np.uint8) for _ in group.ranks]
             self._told = [np.zeros(group.size * (rank == 0), np.uint8) for rank in group.ranks]
             out_counts, in_counts = np.zeros((2, len(group.ranks), group.size), np.int64)
             out_counts[:, 0], in_counts[0] = 1, group.rank == 0
             arrays = self._heard, self._told, out_counts, in_counts
-            self._tell, self._every = partial(self._calls.all_to_all, *arrays), 1
+            self._tell = partial(self._calls.all_to_all, *arrays)
         else:
             self._heard = [np.zeros(group.size, np.uint8) for _ in group.ranks]
             self._told = [np.zeros(1, np.uint8) for _ in group.ranks]
             self._tell = partial(self._calls.all_gather, self._heard, self._told)
-            self._every = TELL_EVERY
         if group.rank == 0:
             threading.Thread(target=self._look, name="timeweave-lookout", daemon=True).start()
 
