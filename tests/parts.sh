@@ -1,15 +1,15 @@
-# Runs the parts of a test run at once, and keeps half of the cores for those that measure time.
+# Runs the parts of a test run at once, and keeps nearly half of the cores for those that measure time.
 # `./run test` and `.ci/run` source this. The reasons and the figures are in journal/ci.md.
 #
 #   in_front NAME COMMAND...       on every core, with its output shown as it comes
-#   beside NAME COMMAND...         on the other half of the cores; in front, if there are few
-#   in_spare_time NAME COMMAND...  on that half too; at a low priority, if there are few
+#   beside NAME COMMAND...         on the other cores; in front, if there are few
+#   in_spare_time NAME COMMAND...  on those too; at a low priority, if there are few
 #   finish                         waits, shows the output, and ends with each part's failures
 
 cores=$(nproc)
-half=$("${PYTHON:-python3}" -c 'import os
+shared=$("${PYTHON:-python3}" -c 'import os
 cores = sorted(os.sched_getaffinity(0))
-print(*cores[len(cores) // 2 :], sep=",")')
+print(*cores[(len(cores) * 7 + 8) // 16 :], sep=",")')
 logs=$(mktemp -d)
 names=()
 declare -A running=() statuses=()
@@ -30,7 +30,7 @@ in_front() {
 # Linux shares the processors among sessions first, so a priority must be a whole session's.
 in_session() {
     names+=("$2")
-    setsid taskset -c "$half" nice -n "$1" \
+    setsid taskset -c "$shared" nice -n "$1" \
         bash -c '[[ ! -w /proc/self/autogroup ]] || echo $0 >/proc/self/autogroup; "$@"' \
         "$1" "${@:3}" >"$logs/$2" 2>&1 &
     running[$2]=$!
