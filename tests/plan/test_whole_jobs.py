@@ -27,6 +27,7 @@ from timeweave.model.twins import twins_of
 from timeweave.model.workload import Workload
 from timeweave.model.workload_file import load_calls
 from timeweave.plan.forest import closing, planner, tuning
+from timeweave.plan.forest.strands import Strands
 from timeweave.plan.forest.whole import plan_whole
 from timeweave.plan.mix.planner import plan_mix
 from timeweave.plan.options import Options
@@ -184,3 +185,11 @@ def test_plan_says_why_it_takes_the_slow_method(tmp_path, flags, why):
     result = CliRunner().invoke(main, command + flags)
     assert json.loads(result.stdout)["ratio"] >= 1
     assert f"planned alone on its share, which is slower: {why}" in result.stderr
+
+
+def test_merging_strands_saves_routes_and_costs_no_time(tmp_path, monkeypatch):
+    mix = messy(tmp_path, "segments-128-1-new")
+    merged = plan_mix(mix)[1]
+    monkeypatch.setattr(Strands, "merge", lambda *_: None)
+    apart = plan_mix(mix)[1]
+    assert merged.sends < 0.7 * apart.sends and merged.finish_s < 1.001 * apart.finish_s

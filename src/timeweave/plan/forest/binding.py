@@ -138,6 +138,7 @@ for _name, _result, _arguments in (
     ("load", None, [_lane, *_some, _array(float)]),
     ("coarseness", None, [_lane, *_some, _array(float)]),
     ("heights", None, [_lane, *_some, _array(float)]),
+    ("merge", None, [POINTER(Forest), c_int64, *_some, _array(float)]),
     ("fingerprints", None, [POINTER(Forest), c_int64, *_some, _array(np.uint64)]),
     ("sends", None, [POINTER(Forest), c_int64, *_some, POINTER(Listing)]),
 ):

@@ -66,6 +66,9 @@ class Descent:
             self._most_work = min(self._round_work + self._budget, tuning.MOST_WORK[1])
             self._cool -= tuning.COOLING
             self._allow(turn + 1)
+        if search.shape.is_free and not self._expired():
+            spare = tuning.MERGED_FILL * self.time_s * search.rate - self._load
+            self.best.merge(spare.clip(0).round())
         return self.best
 
     @property
@@ -149,7 +152,7 @@ class Descent:
         search = self._search
         finish_s = search.time_s + search.heights()[1].max()
         if finish_s < self.finish_s:
-            self.time_s, self.finish_s = search.time_s, finish_s
+            self.time_s, self.finish_s, self._load = search.time_s, finish_s, search.lanes.load
             self.best = search.strands if self._is_done() else search.strands.snapshot()
 
     def _spent(self) -> float:

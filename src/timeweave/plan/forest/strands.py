@@ -143,6 +143,16 @@ class Strands:
                 column[: len(kept)] = column.take(kept, axis=0)
             self.records["first"], self.nodes = offsets_of(nodes)[:-1], len(kept)
 
+    def merge(self, spare: np.ndarray) -> None:
+        """Join strands of a stream, within the bytes that each link has to spare.
+
+        No search may follow, since a strand's grains are then no longer in one range.
+        """
+        order = np.lexsort((-self.records["grains"], self.records["stream"]))
+        binding.library.forest_merge(self.forest, self.width, order, len(order), spare)
+        kept = self.records[self.records["grains"] > 0]
+        self._records[: len(kept)], self.count = kept, len(kept)
+
     def snapshot(self) -> Strands:
         """A copy that later changes leave alone."""
         kept = copy(self)

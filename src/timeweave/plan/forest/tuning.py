@@ -41,6 +41,7 @@ SEATS = 2, 8  # for guests: half as many as a tree has members, within these lim
 FIRST_SEATS = 2  # of a tree of any depth, which gets more as it needs them
 PEAKS_GROWTH = 0.01  # of the nodes in each pass, while a few links stand out above soft prices
 MOST_GRAINS = 4096
+MERGED_FILL = 0.995  # of the time, up to which merging may fill a link; deep trees need the rest
 PAIR_GRAINS, TREE_GRAINS, LEAST_GRAINS = 256, 1024, 4  # where pieces are restricted
 SPREAD_ROUTES = 8  # on each port, at most, over which a call whose counts vary starts
 MOST_TABLE_ENTRIES = 1 << 28  # beyond them, only some of the routes to each leaf are tried
