@@ -13,12 +13,15 @@ from timeweave.client.buffers.copying import Copy
 from timeweave.client.buffers.feeding import Feeder
 from timeweave.client.buffers.memory import Region, locate
 from timeweave.client.buffers.scratch import Scratch
+from timeweave.client.collectives.counted import Counted, room_for
 from timeweave.client.collectives.programs import Arguments, Compiler, Fed, Program, Staged
 
 MAX_KEPT_PROGRAMS = 256
 MAX_KEPT_BYTES = 64 << 20  # of their scratch memory
 MAX_PROGRAM_BYTES = 20 << 20  # a larger call hides the time to compile, and gains by warm memory
 MAX_SEEN_KEYS = 4096
+
+_ALL_TO_ALL = Compiler.all_to_all
 
 
 class Operation:
@@ -163,6 +166,8 @@ class Programs:
         """Raises InputError."""
         if len(outs) > 1:
             arguments.check_apart(outs)
+        elif kind is _ALL_TO_ALL and (room := room_for(outs[0], datas[0], self._size, *options)):
+            return self._apply_counts(outs, datas, options, label, room)
         overwrites = arguments.overlap(outs, datas) and not self._gathers_around(kind, outs, datas)
         given = Arguments(outs, datas, [], [], overwrites)
         described: list[Hashable] = [kind, label, given.overwrites_input, *map(_describe, options)]
@@ -186,6 +191,24 @@ class Programs:
                 self._seen[digest] = sightings
                 key = None
         return Operation(program, key, given)
+
+    def _apply_counts(
+        self,
+        outs: list[np.ndarray],
+        datas: list[np.ndarray],
+        counts: tuple[Any, ...],
+        label: str,
+        room_bytes: int,
+    ) -> Operation:
+        key, program = (dtype := outs[0].dtype, label, room_bytes), None
+        with self._lock:
+            if idle := self._idle.get(key):
+                program = self._take(key, idle)
+        if not isinstance(program, Counted):
+            program = Counted(self._pool, self._size, dtype, label, room_bytes)
+        program.fit(outs[0], datas[0], *counts)
+        overwrites = arguments.overlap(outs, datas)
+        return Operation(program, key, Arguments(outs, datas, [None], [None], overwrites))
 
     def give_back(self, operation: Operation) -> None:
         """Its call has returned, so the agent has let go of the scratch memory."""

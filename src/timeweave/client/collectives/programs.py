@@ -6,7 +6,6 @@ on any others of the same shapes and places.
 
 from __future__ import annotations
 
-import struct
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from types import EllipsisType
@@ -132,8 +131,6 @@ class Compiler:
         ] = []  # with the position of the array that each is for
 
     def all_to_all(self, out_counts: Any, in_counts: Any) -> None:
-        if self._counted_at_once(out_counts, in_counts):
-            return
         counts = None
         own: list[tuple[slice, slice]]
         if out_counts is None and in_counts is None:
@@ -160,35 +157,6 @@ class Compiler:
         self._step(
             "all-to-all", self._inputs(holes=data_holes), self._outputs(holes=out_holes), counts
         )
-
-    def _counted_at_once(self, out_counts: Any, in_counts: Any) -> bool:
-        """The same in a quarter of the time, for one rank's small, plain arrays and sound lists.
-
-        Counts are often new at every call, so no kept program serves them.
-        """
-        given, size = self._given, self._size
-        if len(self._ranks) > 1 or given.out_places[0] or given.data_places[0]:
-            return False
-        (out,), (data,) = self._outs, self._datas
-        if max(out.nbytes, data.nbytes) >= OWN_BLOCK_BYTES or not (
-            arguments.adds_up(in_counts, size, data.size)
-            and arguments.adds_up(out_counts, size, out.size)
-        ):
-            return False
-        program, unit = self.program, self._dtype.itemsize
-        counts, source, target = self._take_each([2 * size * 8, data.nbytes, out.nbytes])
-        struct.pack_into(
-            f"{2 * size}q", counts.array.data, 0, *[unit * n for n in in_counts + out_counts]
-        )
-        program.loads.append(Staged(self._typed(source, data.shape), 0))
-        program.stores.append(Staged(self._typed(target, out.shape), 0))
-        buffers = [ipc.Buffers(source.span, target.span, counts.span)]
-        call = ipc.Call(
-            "all-to-all", arguments.dtype_name(self._dtype), "", buffers, self._given_label
-        )
-        program.steps.append(Step(msgspec.msgpack.encode(call)))
-        program.moved_bytes, program.kept_from = max(data.nbytes, out.nbytes), COUNTS_KEPT_FROM
-        return True
 
     def all_gather(self) -> None:
         shard = self._datas[0].size

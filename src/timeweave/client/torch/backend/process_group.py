@@ -105,10 +105,13 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         **named: Any,
     ) -> Work:
         opts, agreed = _options(given, named), describe("all_to_all", ((None, input.dtype),))
-        is_even = not (len(output_split_sizes) or len(input_split_sizes))
-        if is_even and (work := self._short_way("all_to_all", output, input, opts, agreed)):
-            return work
         out_splits, in_splits = [*map(index, output_split_sizes)], [*map(index, input_split_sizes)]
+        counts = (
+            split_counts(out_splits, output) if out_splits else None,
+            split_counts(in_splits, input) if in_splits else None,
+        )
+        if work := self._short_way("all_to_all", output, input, opts, agreed, *counts):
+            return work
 
         def start(calls: Collectives, outs: Tensors, datas: Tensors) -> list[Part]:
             out, data = view(outs[0]), view(datas[0])

@@ -174,7 +174,7 @@ class Reduction:
             return np.asarray(reduce(_UFUNCS[self.name], rest, first))
 
 
-def split_counts(splits: Sequence[int], array: np.ndarray) -> list[int]:
+def split_counts(splits: Sequence[int], array: np.ndarray | torch.Tensor) -> list[int]:
     """PyTorch's splits count rows. Timeweave counts elements."""
     row = math.prod(array.shape[1:])
     return [rows * row for rows in splits]
