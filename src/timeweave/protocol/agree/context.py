@@ -14,7 +14,7 @@ from timeweave.protocol.agree.messages import Summons
 from timeweave.protocol.agree.versions.slice_cache import Shelf
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.fabric import Way
-from timeweave.protocol.liveness.peers import Peer, Peers
+from timeweave.protocol.liveness.peers import Peers
 from timeweave.protocol.liveness.processes import Processes, launch_of, parent_generation
 from timeweave.protocol.liveness.tempo import Tempo
 from timeweave.protocol.liveness.timers import Clock, Timer
@@ -102,11 +102,6 @@ class Context:
     def may_copy(self) -> bool:
         """Whether a dead link would take a share of all ways, and copies by others are cheap."""
         return len(self.roster.hosts) <= limits.COPYING_HOSTS and not self.site.fabric.knows_routes
-
-    def spare_ways(self, peer: Peer) -> list[Way]:
-        """Those beside its usual one, for a message that must not be lost."""
-        ways = peer.other_way(), *(peer.further_ways() if self.may_copy else ())
-        return [way for way in ways if way]
 
     def summons(self, position: int, way_back: Way) -> Summons:
         ranks = self.roster.membership.members[position].ranks

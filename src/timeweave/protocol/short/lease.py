@@ -6,7 +6,7 @@ import ctypes
 import struct
 import weakref
 from array import array
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from math import inf
 from typing import Any, NamedTuple
 
@@ -38,7 +38,7 @@ class Terms(NamedTuple):
     leads: bool  # that step is not its call's first
     votes_to: Sequence[Lane]
     confirmations_to: Sequence[Lane]
-    ways: Sequence[Sequence[Lane]]  # to the root, or from it to each host; the usual one first
+    ways: Sequence[Lane]  # to the root, or from it to each other host
     trips_s: float  # two round trips
     spent_s: float  # these four as in short.h
     queues: bool
@@ -83,7 +83,12 @@ class Lease:
             step.said, step.votes = (ctypes.c_uint8 * hosts)(), (library.Vote * hosts)()
         for sample in () if roster.me else c.samples:
             sample.called_s = (ctypes.c_double * hosts)()
-        c.answered_s, c.each_by = (ctypes.c_double * hosts)(), (library.Targets * hosts)()
+        c.answered_s, c.spares = (
+            (ctypes.c_double * hosts)(),
+            (library.Targets * library.TURNS * hosts)(),
+        )
+        c.calm_losses = int(hosts * limits.CALM_LOSSES)
+        self.spared: Sequence[Lane] | None = None  # the ways beside which it has its spares
         c.wary_for_s = WARY_S * (hosts <= limits.COPYING_HOSTS)
         c.most_away_s, c.age_s = limits.NOTED_AWAY_S, limits.LEASE_S / 2
         self._make_room(1)
@@ -100,20 +105,28 @@ class Lease:
         assert self._host.outside
         return library.Targets(self._host.outside.targets(lanes), len(lanes))
 
-    def _set_ways(self, terms: Terms) -> None:
-        c, targets, firsts = self.c, self._targets, [ways[0] for ways in terms.ways]
-        c.votes_to, c.confirmations_to = targets(terms.votes_to), targets(terms.confirmations_to)
-        if self._roster.me:
-            c.root_by, c.spares_by = targets(firsts), targets(terms.ways[0][1:])
-            return
-        c.members, c.confirmers = targets(firsts), targets(firsts[: c.witnesses - 1])
-        for position, ways in enumerate(terms.ways, 1):
-            c.each_by[position] = targets(ways[1:] or ways)
+    def set_spares(self, terms: Terms, spares: Iterable[Callable[[], Sequence[Lane]]]) -> None:
+        """Each of `spares` draws some for one of the terms' ways. Raises as `fill` does."""
+        self.spared = None
+        for position, (way, draw) in enumerate(
+            zip(terms.ways, spares, strict=True), not self._roster.me
+        ):
+            for turn in range(library.TURNS):
+                self.c.spares[position][turn] = self._targets(draw() or [way] * bool(position))
+        self.spared = terms.ways
 
     def fill(self, terms: Terms, shapes: Iterable[Shape]) -> None:
         """Raises OSError if the world cannot send that way."""
         c, vote = self.c, terms.vote
-        self._set_ways(terms)
+        c.votes_to, c.confirmations_to = map(
+            self._targets, (terms.votes_to, terms.confirmations_to)
+        )
+        if self._roster.me:
+            c.root_by = self._targets(terms.ways)
+        else:
+            c.members, c.confirmers = map(
+                self._targets, (terms.ways, terms.ways[: c.witnesses - 1])
+            )
         c.vote = library.Vote(vote.group, vote.source, table_ready=vote.table_ready)
         c.vote.shared, c.vote.can_reform, c.vote.wary = vote.shared, vote.can_reform, vote.wary
         self.shapes, c.first = list(shapes), vote.step

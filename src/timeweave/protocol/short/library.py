@@ -9,10 +9,10 @@ from typing import Any
 
 from timeweave.pump.library import Progress
 
-MAX_RANKS, KEPT_STEPS, TIMED_STEPS, BUCKETS = 64, 16, 16, 32
+MAX_RANKS, KEPT_STEPS, TIMED_STEPS, BUCKETS, TURNS = 64, 16, 16, 32, 3
 MAX_EVENTS, EVENT_BYTES, QUEUE_BYTES, MESSAGE_BYTES = 256, 40, 8192, 512
 WAITING, RUNNING, HELD, CONFIRMED = range(4)
-VOTE, CONFIRMATION, CALLED, WORDS = range(4)
+VOTE, CONFIRMATION, CALLED, LOSS, WORDS = range(5)
 
 
 def _structure(name: str, *runs: tuple[str, Any]) -> Any:
@@ -95,17 +95,17 @@ Lease = _structure(
     "Lease",
     ("hosts witnesses ranks first_rank all_ranks", c_int64),
     ("vote", Vote),
-    ("votes_to confirmations_to root_by spares_by members confirmers", Targets),
-    ("each_by", ctypes.POINTER(Targets)),
+    ("votes_to confirmations_to root_by members confirmers", Targets),
+    ("spares", ctypes.POINTER(Targets * TURNS)),
     ("decided committed", Form),
     ("saving", Form * 3),
     ("callers", ctypes.POINTER(Caller)),
     ("shapes", c_char_p),
-    ("caller_count shape_count most_sends", c_int64),
+    ("caller_count shape_count calm_losses most_sends", c_int64),
     ("patience_s repeat_s wary_for_s lent_s renew_s age_s most_away_s excused_s", c_double),
     ("queues", c_int64),
     ("counts", c_void_p),
-    ("first number stage", c_int64),
+    ("first number stage turn", c_int64),
     ("orders", c_uint64),
     ("wary_s moved_s", c_double),
     ("answered_s", ctypes.POINTER(c_double)),

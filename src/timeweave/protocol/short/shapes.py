@@ -134,7 +134,8 @@ class Shapes:
             self.known.pop(key, None)
         elif is_paced(compiled):
             shape = self.known[key] = Shape(call, form, ran, labels, numbers)
-            shape.c.usual_s = 2 * min(max(took_s, compiled.planned_s), limits.LEASED_PACED_S)
+            usual_s = limits.LEASED_STRETCH * max(took_s, compiled.planned_s)
+            shape.c.usual_s = min(usual_s, 2 * limits.LEASED_PACED_S)
         elif key in self._seen and key not in self.known:
             self.known[key] = Shape(call, form, ran, labels, numbers)
         self._seen[key] = None

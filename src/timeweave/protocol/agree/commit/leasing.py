@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from math import inf
 
 from timeweave.protocol import datagrams
@@ -16,6 +17,8 @@ from timeweave.protocol.agree.commit.votes import tag_of
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.messages import GroupMessage, Word
 from timeweave.protocol.calls import RankCall
+from timeweave.protocol.fabric import Way
+from timeweave.protocol.liveness.peers import Peer
 from timeweave.protocol.short import library
 from timeweave.protocol.short.host import Entry
 from timeweave.protocol.short.lease import Lease, Terms
@@ -95,13 +98,19 @@ class Leasing:
             return None
         if root:
             root.rest()
-            terms = terms._replace(
-                ways=root.roll.ways(), orders=root.serial, wary_s=root.roll.wary_s
-            )
-        usual = *terms.confirmations_to, *(ways[0] for ways in terms.ways)
-        if any(len(way) != LANE_BYTES for way in usual):
-            return None
-        return terms._replace(ways=[[w for w in it if len(w) == LANE_BYTES] for it in terms.ways])
+            ways = [peer.way or b"" for peer in root.roll.peers]
+            terms = terms._replace(ways=ways, orders=root.serial, wary_s=root.roll.wary_s)
+        usual = *terms.confirmations_to, *terms.ways
+        return terms if all(len(way) == LANE_BYTES for way in usual) else None
+
+    def _spares(self, peer: Peer) -> list[Way]:
+        """Some ways with no relay beside its usual one. Where switches hash, each draw differs."""
+        other, site = peer.other_way(), self._site
+        others = [other] if other and len(other) == LANE_BYTES else []
+        if site.fabric.knows_routes:
+            return others
+        pairs = [peer.way, *others, peer.way][:2] * (2 if self._context.may_copy else 1)
+        return [way for way in map(site.rehashed, pairs) if way]
 
     def _is_resting(self, step: int) -> bool:
         """Each message ends a lease, and a root may get one from every host."""
@@ -132,6 +141,9 @@ class Leasing:
             ranks = {link: member.callers.ranks[client] for client, link in self._clients.items()}
             self._lease = Lease(host, self._roster, context.witnesses, ranks)
         with suppress(OSError):
+            if self._lease.spared != terms.ways:
+                peers = self._root.roll.peers if self._root else filter(None, [member.root_peer])
+                self._lease.set_spares(terms, [partial(self._spares, it) for it in peers])
             self._lease.fill(terms, shapes.values())
             self._was_wary, self._lease.c.lent_s = terms.vote.wary, now_s
             if is_paced:

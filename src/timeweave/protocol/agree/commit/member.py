@@ -58,6 +58,7 @@ from timeweave.protocol.exchange.exchange import Exchange
 from timeweave.protocol.exchange.experts.instalments import AnyStep
 from timeweave.protocol.exchange.step import Repeatable, Step
 from timeweave.protocol.fabric import Way
+from timeweave.protocol.liveness.peers import Peer
 from timeweave.protocol.liveness.timing import WARN_S
 from timeweave.protocol.liveness.trouble import SILENT, Trouble, shift
 from timeweave.protocol.short.lease import Terms
@@ -623,8 +624,7 @@ class Member:
             return None
         root, can_reform = uplink.root, self.callers.can_reform
         shared = len(self._roster.hosts) <= limits.SHORTCUT_HOSTS
-        ways = [[root.way or b"", *context.spare_ways(root)]] if root else []
-        to_root = [each[0] for each in ways]
+        to_root = [root.way or b""] if root else []
         votes_to, to_all = (
             to_root + (self._shortcut.ways(all_hosts) if shared else [])
             for all_hosts in (not can_reform, True)
@@ -636,7 +636,7 @@ class Member:
         orders = self._orders.serial if self._orders else 0
         wary_s = max(uplink.copies_s, root.wary_s if root else 0.0)
         rest = trips_s, self._spent_s, queues, orders, wary_s
-        return Terms(vote, self.lookout.goes_on, votes_to, to_all, ways, *rest)
+        return Terms(vote, self.lookout.goes_on, votes_to, to_all, to_root, *rest)
 
     def note_losses(self, is_own: bool, wary_s: float) -> None:
         """The C has missed a message, or the root has asked it for copies until then."""
@@ -721,6 +721,10 @@ class Member:
 
     def for_clients(self, verdict: Verdict) -> Verdict:
         return replace(verdict, cause=spelled_out(verdict, self._roster, self.slow_links))
+
+    @property
+    def root_peer(self) -> Peer | None:
+        return self._uplink.root
 
     @property
     def way_to_root(self) -> Way | None:

@@ -17,7 +17,6 @@ from timeweave.protocol.agree.deadline.reasons import is_surely_silent, lost_ran
 from timeweave.protocol.agree.messages import Absence, Orders, Reminder, Status, Summons, Table
 from timeweave.protocol.calls import NAMED, abridge
 from timeweave.protocol.datagrams import Datagram
-from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.peers import Peer, Watcher
 from timeweave.protocol.liveness.trouble import CUT, SILENT, SLOW, Trouble, shift, worst
@@ -191,9 +190,10 @@ class Roll:
         if ways:
             site.post_all(filter(None, ways), orders)
 
-    def ways(self) -> list[list[Way]]:
-        """To each of the other hosts, the usual one first."""
-        return [[peer.way or b"", *self._context.spare_ways(peer)] for peer in self._peers.values()]
+    @property
+    def peers(self) -> list[Peer]:
+        """The other hosts, in order."""
+        return list(self._peers.values())
 
     def reassure(self) -> None:
         for peer in self._peers.values():

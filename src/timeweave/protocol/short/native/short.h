@@ -9,10 +9,10 @@
 
 #include "../../../pump/native/pump.h"
 
-enum { MAX_RANKS = 64, KEPT_STEPS = 16, TIMED_STEPS = 16, BUCKETS = 32 };
+enum { MAX_RANKS = 64, KEPT_STEPS = 16, TIMED_STEPS = 16, BUCKETS = 32, TURNS = 3 };
 enum { MAX_EVENTS = 256, QUEUE_BYTES = 8192, MESSAGE_BYTES = 512, MAC_BYTES = 16 };
 enum { WAITING, RUNNING, HELD, CONFIRMED };
-enum { VOTE, CONFIRMATION, CALLED, WORDS }; /* that a host says of a step */
+enum { VOTE, CONFIRMATION, CALLED, LOSS, WORDS }; /* that a host says of a step; or that it has lost one */
 enum { NOTHING, GO_AHEAD, COMMIT };         /* `Awaited`, in agree/messages.py */
 
 /* A message between a client and its agent, with a gap for its buffers or its step. */
@@ -123,13 +123,14 @@ typedef struct {
     int64_t hosts, witnesses, ranks, first_rank, all_ranks;
     Vote vote; /* the fields that every step shares */
     Targets votes_to, confirmations_to; /* the root, and the hosts of any shortcut */
-    Targets root_by, spares_by;         /* a member's first way to the root, and its others */
+    Targets root_by;                    /* a member's first way to the root */
     Targets members, confirmers;        /* the root's first ways to all, and to the witnesses */
-    const Targets *each_by;             /* and its others to each host, or else that one */
+    const Targets (*spares)[TURNS];     /* by host: some other ways, which take turns */
     Form decided, committed, saving[3]; /* the last has gaps for a `Saving` too */
     Caller *callers;
     Shape **shapes;
     int64_t caller_count, shape_count;
+    int64_t calm_losses;   /* the hosts that may lose a word in one step, with no link taken for dead */
     int64_t most_sends;    /* for which the steps' logs have room */
     double patience_s;     /* for which a step may wait, beyond its usual time */
     double repeat_s;       /* after which a host that waits first says its words again */
@@ -141,7 +142,7 @@ typedef struct {
     int64_t queues;        /* whether it takes a call behind an open one */
     int64_t *counts;       /* of the open step, as they were when it began */
 
-    int64_t first, number, stage;
+    int64_t first, number, stage, turn;
     uint64_t orders;     /* the newest serial that it has sent or obeyed */
     double wary_s;       /* until when the root and its members speak by all ways */
     double moved_s;      /* when this host last had something new to say */

@@ -22,7 +22,7 @@ Step *step_of(Lease *lease, int64_t number) {
 
 void note_word(Step *step, int kind, const Vote *word) {
     uint8_t *said = &step->said[word->source];
-    if (kind != CONFIRMATION && !(*said >> VOTE & 1)) step->votes[word->source] = *word;
+    if ((kind == VOTE || kind == CALLED) && !(*said >> VOTE & 1)) step->votes[word->source] = *word;
     step->is_awaited |= word->awaits == GO_AHEAD;
     step->counts[kind] += !(*said >> kind & 1);
     *said |= (uint8_t)(1 << kind);

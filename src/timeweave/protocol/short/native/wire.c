@@ -60,7 +60,7 @@ int fill_form(const Form *form, int64_t step, uint8_t *message) {
 static const uint64_t INITIAL[8] = {0x6a09e667f3bcc908, 0xbb67ae8584caa73b, 0x3c6ef372fe94f82b, 0xa54ff53a5f1d36f1,
                                     0x510e527fade682d1, 0x9b05688c2b3e6c1f, 0x1f83d9abfb41bd6b, 0x5be0cd19137e2179};
 /* A round's order of the block's words, as hexadecimal digits. */
-static const uint64_t TURNS[10] = {0x0123456789abcdef, 0xea489fd61c02b753, 0xb8c052fdae367194, 0x7931dcbe265a40f8,
+static const uint64_t SCHEDULES[10] = {0x0123456789abcdef, 0xea489fd61c02b753, 0xb8c052fdae367194, 0x7931dcbe265a40f8,
                                     0x905724afe1bc683d, 0x2c6a0b834d75fe19, 0xc51fed4a0763928b, 0xdb7ec13950f4862a,
                                     0x6fe9b308c2d714a5, 0xa2847615fb9e3cd0};
 
@@ -78,7 +78,7 @@ static void compress(uint64_t *state, const uint8_t *bytes, int length, int byte
         for (int turn = 0; turn < 16; turn++) { /* two for each column, and then for each diagonal */
             int a = turn / 2 % 4, slant = turn / 8;
             int b = 4 + (a + slant) % 4, c = 8 + (a + 2 * slant) % 4, d = 12 + (a + 3 * slant) % 4;
-            v[a] += v[b] + words[TURNS[round % 10] >> (60 - 4 * turn) & 15];
+            v[a] += v[b] + words[SCHEDULES[round % 10] >> (60 - 4 * turn) & 15];
             v[d] = rotated(v[d] ^ v[a], turn % 2 ? 16 : 32);
             v[c] += v[d];
             v[b] = rotated(v[b] ^ v[c], turn % 2 ? 63 : 24);
@@ -183,7 +183,7 @@ int read_datagram(const uint8_t *datagram, int length, Vote *word, Orders *order
     uint64_t first = read_bytes(&in, 1), fields = first == LONG_ARRAY ? read_bytes(&in, 2) : first - ARRAY;
     uint64_t tag = read_number(&in);
     int kind = 0;
-    while (kind < OTHER && TAGS[kind] != tag) kind++;
+    while (kind < OTHER && (kind == LOSS || TAGS[kind] != tag)) kind++;
     if (kind == ORDERS && first == LONG_ARRAY && fields >= FIELDS[kind]) read_orders(&in, orders);
     else if (kind < WORDS && fields == FIELDS[kind]) read_word(&in, kind, word);
     else return OTHER;

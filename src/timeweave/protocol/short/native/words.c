@@ -11,11 +11,13 @@ static void post(Host *host, Targets to, const uint8_t *datagram, int length) {
     if (to.count) host->post(to.packed, (int)to.count, datagram, length);
 }
 
+static Targets spares_to(const Lease *lease, int64_t position) { return lease->spares[position][lease->turn % TURNS]; }
+
 static void say_by(Host *host, Lease *lease, Targets to, bool by_all_ways, int kind, const Vote *word) {
     uint8_t datagram[MESSAGE_BYTES];
     int length = to.count ? write_word(host, kind, word, datagram) : 0;
     post(host, to, datagram, length);
-    if (by_all_ways) post(host, lease->spares_by, datagram, length);
+    if (by_all_ways) post(host, spares_to(lease, 0), datagram, length);
 }
 
 void say(Host *host, Lease *lease, Targets to, int kind, const Vote *word) {
@@ -37,10 +39,17 @@ void give_orders(Host *host, Lease *lease, Targets to, int64_t hosts) {
     int length = write_view(host, lease, NO_REMINDER, datagram);
     post(host, to, datagram, length);
     if (host->now() < lease->wary_s)
-        for (int64_t i = 1; i < hosts; i++) post(host, lease->each_by[i], datagram, length);
+        for (int64_t i = 1; i < hosts; i++) post(host, spares_to(lease, i), datagram, length);
 }
 
 static void beware(const Host *host, Lease *lease) { lease->wary_s = host->now() + lease->wary_for_s; }
+
+/* The root's. Full queues lose a few words, which repeats make up for more cheaply than copies do. */
+static void note_loss(const Host *host, Lease *lease, const Vote *word) {
+    Step *step = step_of(lease, lease->number);
+    note_word(step, LOSS, &(Vote){.source = word->source});
+    if (step->counts[LOSS] > lease->calm_losses) beware(host, lease);
+}
 
 void await_answer(Host *host, Lease *lease) {
     lease->moved_s = host->now(), lease->gap_s = lease->repeat_s;
@@ -69,24 +78,24 @@ static void remind(Host *host, Lease *lease) {
     uint8_t datagram[MESSAGE_BYTES];
     int length = write_view(host, lease, LACKING, datagram);
     for (int64_t i = 1; i < (has_decided ? lease->witnesses : lease->hosts); i++)
-        if (!(step->said[i] >> (has_decided ? CONFIRMATION : VOTE) & 1)) post(host, lease->each_by[i], datagram, length);
+        if (!(step->said[i] >> (has_decided ? CONFIRMATION : VOTE) & 1)) post(host, spares_to(lease, i), datagram, length);
 }
 
 void say_again(Host *host, Lease *lease) {
-    lease->again_s = host->now() + (lease->gap_s *= 2);
+    lease->again_s = host->now() + (lease->gap_s *= 2), lease->turn++;
     (lease->vote.source ? ask : remind)(host, lease);
 }
 
 /* The root's. One answer serves all the copies of a question. */
 static void answer(Host *host, Lease *lease, const Vote *question) {
     Step *step = (int64_t)question->step < lease->number ? NULL : step_of(lease, (int64_t)question->step);
-    if (step && !(step->said[question->source] >> (question->awaits == COMMIT ? VOTE : CALLED) & 1)) beware(host, lease);
+    if (step && !(step->said[question->source] >> (question->awaits == COMMIT ? VOTE : CALLED) & 1)) note_loss(host, lease, question);
     bool has_news = !step || (question->awaits == GO_AHEAD && step->go_s);
     double *answered_s = &lease->answered_s[question->source], news_s = step ? step->go_s : lease->returned_s;
     if (!has_news || has_crossed(lease, fmax(news_s, *answered_s), question->arrived_s)) return;
     uint8_t datagram[MESSAGE_BYTES];
-    beware(host, lease), *answered_s = host->now();
-    post(host, lease->each_by[question->source], datagram, write_view(host, lease, COPIED, datagram));
+    note_loss(host, lease, question), *answered_s = host->now(), lease->turn++;
+    post(host, spares_to(lease, (int64_t)question->source), datagram, write_view(host, lease, COPIED, datagram));
 }
 
 static bool hear_word(Host *host, Lease *lease, int kind, const Vote *word) {
@@ -103,7 +112,7 @@ static bool hear_word(Host *host, Lease *lease, int kind, const Vote *word) {
     /* A root that keeps its vote to itself may be about to change the version (rule 6). */
     bool is_alike = word->shared == own->shared && word->can_reform == own->can_reform && word->table_ready == own->table_ready;
     if (kind == VOTE && !is_alike) return false;
-    if (word->wary && !own->source) beware(host, lease);
+    if (word->wary && !own->source) note_loss(host, lease, word);
     note_word(step_of(lease, (int64_t)word->step), kind, word);
     return true;
 }
@@ -112,7 +121,7 @@ static bool hear_word(Host *host, Lease *lease, int kind, const Vote *word) {
 static void heed(Host *host, Lease *lease, const Orders *reminder) {
     Vote word = lease->last_vote;
     if (word.step != reminder->committed + reminder->witnessed) return;
-    word.wary = lease->vote.wary = true, beware(host, lease);
+    word.wary = lease->vote.wary = true, beware(host, lease), lease->turn++;
     say_by(host, lease, lease->root_by, true, reminder->witnessed ? VOTE : CONFIRMATION, &word);
 }
 
