@@ -136,11 +136,11 @@ def test_idle_hosts_relay_for_a_job_unless_they_are_shunned(collective):
     assert 9 in senders and 8 not in senders
 
 
-def test_a_guest_adds_up_no_terms():
+def test_a_guest_adds_up_terms():
     for each in over_the_bridges("reduce-scatter")[0]:
         heads = each.workload.topology.head[each.route_links[each.route_offsets[1:] - 1]]
         terms = np.c_[each.send_chunk, heads[each.send_route]]
-        assert len(passed := terms[terms[:, 1] >= 8]) == len(np.unique(passed, axis=0)) > 0
+        assert len(passed := terms[terms[:, 1] >= 8]) > len(np.unique(passed, axis=0))
 
 
 @pytest.mark.parametrize("collective", COLLECTIVES)

@@ -43,7 +43,7 @@ def joint_facts_of(
     """Its certificate holds only for its share, which a replan may move. So all its links count."""
     facts, link_bytes = facts_of(schedule, verdict, buffers, rooms), schedule.link_bytes
     takes = schedule.workload.topology.relay_buffer > 0
-    if rooms:  # its guests only pass terms on, which takes nothing from other groups' sums
+    if rooms:  # the pump bounds what its guests hold, so nothing is set aside on those
         takes &= schedule.workload.in_job
     return msgspec.structs.replace(
         facts,

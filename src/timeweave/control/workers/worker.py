@@ -96,7 +96,6 @@ def vet(task: tasks.Vet) -> list[tasks.Verified]:
             own[list(workload.hosts)] = rooms or 0
         _check_share(schedule, share.whole.rate * part, np.minimum(own, buffers))
         facts = joint_facts_of(schedule, verify(schedule), buffers, rooms)
-        _check_guests(schedule)
         slices = _slices(schedule, tasks.Cut(data, version_of(data))) if cut else {}
         found.append(tasks.Verified(data, facts, slices))
     return found
@@ -110,17 +109,6 @@ def _check_share(schedule: Schedule, rate: np.ndarray, buffers: np.ndarray) -> N
     too_fast = (share.rate > rate * (1 + RATE_SLACK)) & (schedule.link_bytes > 0)
     if len(over := np.flatnonzero(too_fast)):
         raise InvalidSchedule(f"it takes more of {share.link_name(over[0])} than there is")
-
-
-def _check_guests(schedule: Schedule) -> None:
-    """A joint job sets room aside for sums only on their groups' own hosts."""
-    workload = schedule.workload
-    if workload.collective == "reduce-scatter":
-        ends = workload.topology.head[schedule.route_links[schedule.route_offsets[1:] - 1]]
-        receiver = ends[schedule.send_route]
-        terms = (schedule.send_chunk * len(workload.in_job) + receiver)[~workload.in_job[receiver]]
-        if len(np.unique(terms)) < len(terms):
-            raise InvalidSchedule("a host outside the group adds up its terms")
 
 
 def _unbarred(schedule: Schedule, demand: Demand) -> Schedule:

@@ -92,7 +92,7 @@ class Rules(Structure):
     _fields_ = (
         *_named(c_double, "sharpness top hot chance detour_chance most_flight_s per_second far_s"),
         ("longer_toll", c_double),
-        *_named(c_int64, "planting_offers may_detour is_for_agents is_levelling guest_count"),
+        *_named(c_int64, "planting_offers may_detour is_levelling guest_count"),
         *_named(_Bytes, "may_guest is_slow"),
         *_named(_Int32s, "order place"),
         ("tier_count", c_int64),

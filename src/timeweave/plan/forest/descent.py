@@ -29,7 +29,7 @@ class Descent:
         self._cool, self._first_work = tuning.COOL, search.lanes.work
         self._began_s = time.monotonic()
         self._budget = float(np.clip(tuning.WORK_A_SEND * search.least_sends, *tuning.MOST_WORK))
-        self._budget *= 1 if search.shape.is_free else tuning.SHALLOW_WORK
+        self._budget *= 1 if search.shape.has_guests else tuning.SHALLOW_WORK
         self._budget = min(self._budget, tuning.MENDING_WORK if search.options.mends else np.inf)
         self._round_work, self._most_work = 0, self._budget
         self._closing = Closing(search)

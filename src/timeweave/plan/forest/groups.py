@@ -135,7 +135,7 @@ def _without_cramped_relays(call: GroupCall) -> Workload:
 
 
 def _offered(sends: Sends) -> np.ndarray:
-    """For each host, the room that a call may fill. The pump bounds what is only passed on."""
+    """For each host, the room that a call may fill. The pump bounds what guests hold."""
     workload, rooms = sends.workload, sends.workload.topology.relay_buffer.copy()
     if workload.collective == "reduce-scatter" or workload.experts:
         rooms[list(workload.hosts)] = sends.call.rooms

@@ -7,7 +7,7 @@ SHALLOW_GOAL, DEAR_GOAL = 1.002, 1.01  # the second is for a wide call, or for r
 SMALL_SENDS = 20_000  # a job that needs no more is searched in under a second
 WORK_A_SEND, MOST_WORK = 1500, (60_000_000, 400_000_000)  # of a round; none goes beyond the last
 HURRIED_WORK = 1_000_000  # which is done even after a deadline
-ROUNDS, SHALLOW_WORK = 6, 0.25  # shallow trees get one round, and this part of the work
+ROUNDS, SHALLOW_WORK = 6, 0.25  # shallow trees get one round; with no guests, this part of the work
 MENDING_WORK = 15_000_000  # about half a second of one core; a longer search follows if need be
 STALLED = 0.999  # a round that does not end below this part of the best time is the last
 
@@ -61,7 +61,7 @@ EXPORT_LOSS = 0.01  # and fewer, at up to this loss, if its flat export would be
 # host's ports send in the time of one message, within these limits.
 SHALLOW_HOPS, SHALLOW_REPEATS, DEEPER_GAIN = 3, 128, 1.002
 AGENTS_REPEATS, AGENTS_DEEPER_GAIN = 32, 1.15
-GUESTS_HOPS, GUESTS_GAIN = 4, 1.07  # of a job's trees that have guests, and what those must gain
+GUESTS_HOPS, GUESTS_GAIN = 4, 1.03  # of a job's trees that have guests, and what those must gain
 CRAMPED_REPEATS = 256  # for sums that would otherwise overfill a relay
 PIECE_BYTES = 16 << 10, 128 << 10
 AGENTS_GRAINS = 2, 16  # of a shard that repeats: the least, and the most

@@ -82,7 +82,7 @@ typedef struct {
     double per_second;    /* the fill that a second is worth */
     double far_s;         /* a hop with less latency does not move to a route with more */
     double longer_toll;   /* on the cost of a route that is longer than a steady strand's own */
-    int64_t planting_offers, may_detour, is_for_agents;
+    int64_t planting_offers, may_detour;
     int64_t is_levelling; /* only routes change. All strands pay that toll, and none is steady */
     int64_t guest_count;
     const uint8_t *may_guest, *is_slow; /* by host */

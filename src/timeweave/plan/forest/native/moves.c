@@ -30,11 +30,6 @@ static bool may_lose_child(const Tree *tree, int node) {
     return !is_guest(tree, node) || tree->notes[node].children > 1;
 }
 
-/* An agent that is a guest has no room set aside for sums, so it only passes one term on. */
-static bool may_gain_child(const Tree *tree, int node) {
-    return !(is_guest(tree, node) && tree->strand->is_summed && tree->lane->rules->is_for_agents);
-}
-
 static Cutting cut(const Tree *tree, int node) {
     int parent = tree->parent[node];
     double saved = lift(tree, route_of(tree, node));
@@ -135,7 +130,7 @@ static bool regraft(const Tree *tree, const Cutting *cutting) {
             depth.flight_s -= tree->notes[other].latency_s;
             other = tree->parent[other];
         }
-        if (depth.hops && !(tree->passes_on[other] && (other == old || may_gain_child(tree, other))))
+        if (depth.hops && !tree->passes_on[other])
             continue;
         double gain = depth.hops > cutting->depth.hops ? DEEPER_GAIN : 1;
         double credit = owed && depth_of(tree, other, old).hops != UNREACHED ? owed : 0;
@@ -272,7 +267,7 @@ static bool invite(const Tree *tree, const Cutting *cutting) {
     Span depth = {cutting->depth.hops + 1, cutting->depth.flight_s};
     if (node_of(tree, guest) >= 0 || !join(tree, depth, &party, node, cutting->saved))
         return false;
-    bool may_serve_more = tree->strand->members > 2 && may_gain_child(tree, tree->strand->members);
+    bool may_serve_more = tree->strand->members > 2;
     double toll = cutting->saved * (1 - 1 / (has_seat ? GUEST_GAIN : SEAT_GAIN));
     double most = party.gain * (may_serve_more ? PARTY_HOPE : 1) - toll;
     Hop hop = {tree->host[cutting->above], guest, spare_s - latency_of(tree, row_of(tree, 2)), 0};
@@ -322,8 +317,7 @@ static Span height_without(const Tree *tree, int node, int child) {
 static bool swap(const Tree *tree, int node) {
     int lower = tree->notes[node].children && draw(tree->lane, 2) ? draw_child(tree, node) : node;
     int upper = tree->parent[lower], top = tree->parent[upper];
-    if (top == upper || !tree->passes_on[lower] || !may_lose_child(tree, upper) ||
-        !may_gain_child(tree, lower))
+    if (top == upper || !tree->passes_on[lower] || !may_lose_child(tree, upper))
         return false;
     Span depth = depth_of(tree, top, -1), rest = height_without(tree, upper, lower);
     Span kept = tree->notes[lower].height;
