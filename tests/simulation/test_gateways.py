@@ -5,8 +5,11 @@ from __future__ import annotations
 from dataclasses import replace
 from functools import partial
 
+import numpy as np
 import pytest
 
+from tests.plan.test_joint import call
+from tests.plan.test_service_flows import bridged
 from tests.simulation.default_timeout import also_at_the_default
 from tests.simulation.gateways import gateway_workload
 from tests.simulation.history import OUTLASTED, SEEDS_A_WORKLOAD, run_history, run_workload
@@ -17,6 +20,8 @@ from tests.simulation.test_promises import GBPS, finish
 from tests.simulation.test_trees import over_plan, planned
 from timeweave.model.topology import Host, Link, Topology
 from timeweave.plan.api import plan
+from timeweave.plan.forest.groups import GroupCall, plan_groups
+from timeweave.plan.options import Options
 from timeweave.pump.limits import LIMITS
 
 TREES = pytest.mark.parametrize("collective", ["all-gather", "reduce-scatter"])
@@ -119,3 +124,25 @@ def test_a_planted_bug_in_relays_sums_is_caught(right, wrong, monkeypatch):
                 if str(violation) == WRONG_BYTES:
                     return
     pytest.fail("no history showed the bug")
+
+
+@pytest.mark.parametrize("fault", ["none", "kill", "pause"])
+def test_sums_are_exact_though_a_guest_of_the_services_flow_fails(fault):
+    """Its schedule repeats, and guests add up its terms."""
+    workloads = [
+        call(bridged().slowed(100), "reduce-scatter", hosts, 1 << 19)
+        for hosts in ([0, 1, 4, 5], [2, 3, 6, 7])
+    ]
+    calls = [GroupCall(it, 0, np.full(4, 64 << 20)) for it in workloads]
+    schedule = plan_groups(calls, {}, Options(streamed=True)).schedules[0]
+    version = Version(schedule, "joint")
+    assert schedule.repeats > 1 and any(len(it.sends.knots) for it in version.slices.values())
+    network = Network(bridged().slowed(100), 1, Controller(version))
+    job = Job(network, 3, lambda _: (1 << 17) // sum(workloads[0].ranks))
+    guests = network.hosts[8:]
+    network.run(30, lambda: any(it.pump.relay_room() for it in guests))
+    guest = next(it for it in guests if it.pump.relay_room())
+    {"none": lambda: None, "kill": guest.kill, "pause": partial(guest.pause, for_good=True)}[
+        fault
+    ]()
+    assert not any(finish(job))

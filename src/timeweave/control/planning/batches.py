@@ -17,7 +17,7 @@ MOST_JOINT_HOSTS = 256  # a wider group is solved alone, and holds up no others
 MOST_BATCH_PAIRS = 2_500_000  # the distinct calls of a job of 4,096 hosts, in under a gigabyte
 # Calls that are smaller by more than this are another flow. Beside the larger ones they would weigh
 # nothing, and so would not be spread at all.
-SIZE_SPAN = 16
+SIZE_SPAN = 64
 
 Kind = tuple[object, ...]
 

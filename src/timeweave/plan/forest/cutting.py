@@ -30,7 +30,11 @@ def repeats_of(workload: Workload, options: Options, is_free: bool) -> int:
     if options.chunks or options.epochs or (workload.message_cost_s and not options.streamed):
         return 1
     most = tuning.AGENTS_REPEATS if options.streamed else tuning.SHALLOW_REPEATS
-    return int(np.clip(sizes.min() // _piece_bytes(workload), 1, most))
+    in_turn_bytes = sizes.min()
+    if options.streamed and workload.collective == "all-gather":
+        # All of a chunk's pieces are one edge to agents, and other shards fill the pipeline too.
+        in_turn_bytes = max(in_turn_bytes, sizes.min() * len(sizes) // tuning.FRAMES_A_PERIOD)
+    return int(np.clip(in_turn_bytes // _piece_bytes(workload), 1, most))
 
 
 def cutting_of(

@@ -62,6 +62,7 @@ EXPORT_LOSS = 0.01  # and fewer, at up to this loss, if its flat export would be
 SHALLOW_HOPS, SHALLOW_REPEATS, DEEPER_GAIN = 3, 128, 1.002
 AGENTS_REPEATS, AGENTS_DEEPER_GAIN = 32, 1.15
 GUESTS_HOPS, GUESTS_GAIN = 4, 1.03  # of a job's trees that have guests, and what those must gain
+FRAMES_A_PERIOD = 8  # at least, that a host receives in an all-gather whose shards are few frames
 CRAMPED_REPEATS = 256  # for sums that would otherwise overfill a relay
 PIECE_BYTES = 16 << 10, 128 << 10
 AGENTS_GRAINS = 2, 16  # of a shard that repeats: the least, and the most
