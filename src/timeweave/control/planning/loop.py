@@ -198,7 +198,10 @@ class Planning:
         offers = {need: self.assignments.rooms_for(need) for need in solve.batch}
         rooms = {need: offer.safe if offer else () for need, offer in offers.items()}
         batch = Batch(self._cluster, self.assignments.joint_bases(list(starts)), starts, rooms, job)
-        (self._mended.update if batch.mends else self._mended.difference_update)(batch.needs)
+        if batch.mends:
+            self._mended.update(batch.needs)
+        elif solve.priority is not Priority.IMPROVE:  # which replaces a repair that was cut short
+            self._mended.difference_update(batch.needs)
         return batch
 
     async def _solve_together(self, solve: Solving, batch: Batch) -> None:
