@@ -1,7 +1,7 @@
 """How each host learns the routing of the tokens that it sends or gets.
 
 An all-gather tells every rank how many tokens each has for each host. Its blocks also have room
-for a few tokens' targets, as much as the last calls needed, and if all fit then that is all.
+for the tokens' targets, as much as the last calls needed, and if all fit then that is all.
 Otherwise an all-to-all takes each token's record to the first rank of each host that wants it.
 """
 
@@ -19,6 +19,7 @@ import numpy as np
 from timeweave.client.buffers.leases import Leases
 from timeweave.client.collectives.programs import Compiler
 from timeweave.client.experts.library import native
+from timeweave.client.experts.short import is_short
 from timeweave.client.session.pending import Receipt
 from timeweave.errors import InputError
 from timeweave.model.routing import MAX_TOKENS, NO_TOKEN, TARGET, Routing, busiest_host, record_type
@@ -54,7 +55,7 @@ class Routed(NamedTuple):
     targets: list[np.ndarray]  # the rank of each choice of each own token
     sources: Sequence[np.ndarray]  # the rows that each own rank gets from every rank
     most: int  # the tokens of the rank that has most
-    # If all targets were gathered: of each own rank's rows, among `most` places for every rank.
+    # If a call can be short: of each own rank's rows, among `most` places for every rank.
     places: list[np.ndarray] | None
 
 
@@ -120,7 +121,10 @@ class Router:
                 places.append(found[: row_counts[-1]])
                 sources.append(by_source)
             whole = partial(self._whole, experts, top_k, gathered, counts, padded)
-            return Routed(whole, row_counts, [receipt], flags, own, sources, most, places)
+            if is_short(size, most, 1):
+                return Routed(whole, row_counts, [receipt], flags, own, sources, most, places)
+            routing = whole()  # a job may hold a thousand handles, so they keep no more than this
+            return Routed(lambda: routing, row_counts, [receipt], flags, own, sources, most, None)
 
         wants = gathered[:, : self._hosts]
         routing, busiest = None, busiest_host(wants, self._firsts)
