@@ -16,8 +16,6 @@ Unless they say otherwise, figures are from three cores of a busy machine.
 | Routings of up to 4 MiB are gathered, with one byte for a choice | `experts two-racks --simulated --racks 4 --servers 8`, median of five steps | 1.085 of the bound | 1.076 |
 | A `Job`'s combine by teams | `reproducible_sums --job --ranks 4 1MiB`, one run | 3.2 times a plain one | 1.7 |
 
-RESULTS
-
 ## Arrays as arguments
 
 Asking numpy for an array's address takes longer than a short call's whole work. So these functions take the arrays themselves, through `PyObject_GetBuffer`.
