@@ -102,17 +102,13 @@ void burst_arrive(const Item *item) {
     const Burst *burst = arriving = &flight.burst;
     Pump *pump = host_enter(item->seq);
     uint8_t back[LANE_BYTES] = {[2] = burst->way.lane[6], burst->way.lane[7] ^ 1, [6] = burst->way.lane[2], burst->way.lane[3] ^ 1};
-    lock(pump);
     if (!burst->body) bare_arrive(pump, back, &burst->receipt, pump->now_s);
     for (int first = 0, end; burst->body && first < burst->count; first = end + 1) {
         for (end = first; end < burst->count && flight.landed >> end & 1;) end++;
         Head head = burst->head;
         head.piece += (uint16_t)first, head.label.count = end == burst->count ? head.label.count : 0;
-        Arrival arrival = {.head = head, .count = end - first, .bytes = frame_room, .arrived_s = pump->now_s};
-        memcpy(arrival.back, back, LANE_BYTES);
-        if (end > first) pieces_arrive(pump, &arrival, NULL);
+        if (end > first) pieces_arrive(pump, back, &head, end - first, frame_room, 0, pump->now_s);
     }
-    unlock(pump);
     flight_end(item->subject);
     host_serve(item->seq);
 }

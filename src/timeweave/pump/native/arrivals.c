@@ -134,20 +134,13 @@ static uint16_t deliver(Pump *pump, Channel *channel, const Head *head, const ui
     return verdict;
 }
 
-static void take(Pump *pump, Channel *channel, const Arrival *arrival, Inbox *inbox) {
-    const uint8_t *back = arrival->back, *bytes = arrival->bytes;
-    const Head *head = &arrival->head;
-    int count = arrival->count;
-    size_t stride = arrival->stride;
-    double arrived_s = arrival->arrived_s;
+static void take(Pump *pump, Channel *channel, const uint8_t *back, const Head *head, int count, const uint8_t *bytes,
+                 size_t stride, double arrived_s) {
     Slot *slot = slot_for(pump, channel, head);
     if (!slot || slot->verdict == BEING_READ) return;
     Receipt receipt = {.arrived_s = arrived_s, .first = (uint16_t)(head->piece + count - head->label.count), .verdict = slot->verdict};
     bool answers = head->label.count, is_news = !slot->verdict;
-    if (!slot->verdict && arrival->frame.frame) {
-        slot_clear(pump, slot);
-        receipt.verdict = slot->verdict = (uint16_t)(WHOLE_MESSAGE + inbox_take(pump, inbox, channel->connection, arrival->frame));
-    } else if (!slot->verdict && piece_count(head) == count && (count == 1 || stride == head->piece_bytes)) {
+    if (!slot->verdict && piece_count(head) == count && (count == 1 || stride == head->piece_bytes)) {
         receipt.verdict = deliver(pump, channel, head, bytes, arrived_s);
     } else if (!slot->verdict) {
         Partial *partial = partial_for(pump, slot, head);
@@ -170,20 +163,21 @@ static bool is_sound(const Head *head, int count) {
            end <= piece_count(head) && head->label.count <= LESSER(end, MOST_BURST) && head->label.end < MOST_ENDS;
 }
 
-void pieces_arrive(Pump *pump, const Arrival *arrival, Inbox *inbox) {
-    const Head *head = &arrival->head;
-    double arrived_s = arrival->arrived_s;
-    if (!is_sound(head, arrival->count)) return;
+void pieces_arrive(Pump *pump, const uint8_t *back, const Head *head, int count, const uint8_t *bytes, size_t stride,
+                   double arrived_s) {
+    if (!is_sound(head, count)) return;
+    lock(pump);
     if (pump->spray) flows_hear(pump->spray, head, arrived_s);
     Channel *channel = pump->spray ? channel_named(pump, head->label.channel, true) : NULL;
     if (channel) {
         Connection *connection = channel->connection;
         channel->came_s = arrived_s, channel->users++, connection->reading = true;
-        if (is_accepted(channel)) way_arrived(channel, arrival->back, &head->label);
-        take(pump, channel, arrival, inbox);
+        if (is_accepted(channel)) way_arrived(channel, back, &head->label);
+        take(pump, channel, back, head, count, bytes, stride, arrived_s);
         connection->reading = --channel->users;
         if (connection->dead) connection_review(pump, connection);
     }
+    unlock(pump);
 }
 
 void bare_arrive(Pump *pump, const uint8_t *back, const void *datagram, double arrived_s) {
@@ -191,6 +185,8 @@ void bare_arrive(Pump *pump, const uint8_t *back, const void *datagram, double a
     Head head;
     memcpy(&head, datagram, sizeof head);
     if (head.label.kind != SCOUT) memcpy(&receipt, datagram, sizeof receipt);
+    lock(pump);
     if (pump->spray && head.label.kind == SCOUT) reply(pump, back, &head, (Receipt){.arrived_s = arrived_s});
     else if (pump->spray && isfinite(receipt.arrived_s + receipt.held_s + receipt.progress)) unit_hear(pump, &receipt, arrived_s);
+    unlock(pump);
 }

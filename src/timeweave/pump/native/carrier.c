@@ -178,8 +178,8 @@ static bool join(Parcel *first, const Parcel *next) {
     return true;
 }
 
-static void hand_over(Pump *pump, Tray *tray, const Parcel *parcel) {
-    if (parcel->length) spray_receive(pump, tray, parcel->back, parcel->bytes, parcel->length, parcel->datagram_bytes, parcel->arrived_s);
+static void hand_over(Pump *pump, const Parcel *parcel) {
+    if (parcel->length) spray_receive(pump, parcel->back, parcel->bytes, parcel->length, parcel->datagram_bytes, parcel->arrived_s);
 }
 
 /* Several threads may read one door. It stays ready until one finds it empty, and it has not rung since. */
@@ -204,18 +204,15 @@ void carrier_read(Pump *pump, uint8_t *scratch, size_t scratch_bytes) {
     bool is_empty = count < 0 ? errno == EAGAIN : (size_t)count < most;
     size_t bytes = 0;
     Parcel parcel = {0};
-    Tray tray;
-    tray_open(&tray, true);
     for (int i = 0; i < count; i++) {
         Parcel next = parcel_of(pump, carrier->ticket, &messages[i]);
         bytes += next.length;
         if (!next.length || join(&parcel, &next)) continue;
-        hand_over(pump, &tray, &parcel);
+        hand_over(pump, &parcel);
         parcel = next;
     }
-    hand_over(pump, &tray, &parcel);
+    hand_over(pump, &parcel);
     lock(pump);
     if (count > 0) carrier->usual_bytes = bytes / (size_t)count;
     if (is_empty && rings == carrier->rings[door]) carrier->ready &= ~((uint64_t)1 << door);
-    tray_empty(pump, &tray);
 }

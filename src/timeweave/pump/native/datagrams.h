@@ -9,6 +9,8 @@
 
 #include "internal.h"
 
+#include <sys/uio.h>
+
 enum { MOST_BURST = 64, MOST_BURST_PARTS = 2 * MOST_BURST + 1 };
 enum { PIECE = 1, RECEIPT, SCOUT, ECHO }; /* a scout is a bare `Head`, and its echo is a `Receipt` */
 
@@ -62,28 +64,6 @@ typedef struct {
     Run *run;                                           /* in whose buffers they lie, or NULL */
 } Burst;
 
-/* Neighbouring pieces of one message, or else one datagram that is no piece. */
-typedef struct {
-    uint8_t back[LANE_BYTES];
-    Head head;
-    int count; /* of pieces */
-    const uint8_t *bytes;
-    size_t stride;
-    double arrived_s;
-    Checked frame; /* its own `frame` is NULL unless they are one plain frame that ends here */
-} Arrival;
-
-/* What one thread has read and checked, and will see to for one turn of the lock. If its inbox defers,
- * the pieces of a whole message are joined where they lie. Otherwise no datagram is written to.
- */
-typedef struct {
-    int count;
-    Inbox inbox;
-    Arrival arrivals[INBOX_FRAMES];
-} Tray;
-
-static inline void tray_open(Tray *tray, bool defers) { tray->count = 0, inbox_open(&tray->inbox, defers); }
-
 /* With the lock held. */
 bool spray_is_ready(const Pump *pump);                /* whether `spray_take` may have something: a job for a thread */
 int spray_take(Pump *pump, Burst *bursts, int most);  /* they count as sent now, so take few at a time */
@@ -100,8 +80,5 @@ int burst_parts(const Pump *pump, const Burst *burst, Head heads[MOST_BURST], st
  * address that they came from, at the port `Head.home`. It must work from any source port. It is not
  * read for receipts and echoes.
  */
-void spray_receive(Pump *pump, Tray *tray, const uint8_t *back, uint8_t *bytes, size_t length, size_t datagram_bytes,
+void spray_receive(Pump *pump, const uint8_t *back, const uint8_t *bytes, size_t length, size_t datagram_bytes,
                    double arrived_s);
-
-/* With the lock held, which it may let go. Until then, the datagrams must stay where they are. */
-void tray_empty(Pump *pump, Tray *tray);

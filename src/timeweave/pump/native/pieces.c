@@ -1,4 +1,4 @@
-/* All that touches the bytes of datagrams and messages. Only `tray_empty` needs the lock. */
+/* All that touches the bytes of datagrams and messages. None of it needs the lock. */
 #include "spray.h"
 
 static uint32_t check_of(const Pump *pump, const void *head, size_t bytes) {
@@ -51,45 +51,31 @@ static bool follows(const Head *first, int count, const Head *next) {
            next->label.message == first->label.message && next->length == first->length && next->piece_bytes == first->piece_bytes;
 }
 
-/* A message that has come in one burst is put together, and checked, while it is in this core's cache. */
-static void join_pieces(const Pump *pump, Arrival *arrival, uint8_t *whole) {
-    const Head *head = &arrival->head;
-    if (head->piece || (uint32_t)arrival->count * head->piece_bytes < head->length || head->length < sizeof(Header)) return;
-    for (int i = 1; i < arrival->count; i++)
-        memmove(whole + i * head->piece_bytes, whole + (size_t)i * arrival->stride, (size_t)pieces_bytes(head->length, head->piece_bytes, i, 1));
-    arrival->stride = head->piece_bytes;
-    Header header = header_of(whole);
-    if (header.kind == DATA && !header.hops && !header.packed && frame_size(pump, whole) == head->length)
-        arrival->frame = frame_check(pump, whole, arrival->arrived_s);
+/* A message that comes in one burst is put together on the stack, which is in this core's cache. */
+static void arrive_whole(Pump *pump, const uint8_t *back, const Head *head, int count, const uint8_t *bytes, size_t stride,
+                         double arrived_s) {
+    _Alignas(64) uint8_t whole[UINT16_MAX];
+    for (int i = 0; i < count; i++)
+        memcpy(whole + i * head->piece_bytes, bytes + (size_t)i * stride, (size_t)pieces_bytes(head->length, head->piece_bytes, i, 1));
+    pieces_arrive(pump, back, head, count, whole, head->piece_bytes, arrived_s);
 }
 
-void tray_empty(Pump *pump, Tray *tray) {
-    for (Arrival *it = tray->arrivals; it < tray->arrivals + tray->count; it++) {
-        if (it->count) pieces_arrive(pump, it, &tray->inbox);
-        else bare_arrive(pump, it->back, it->bytes, it->arrived_s);
-    }
-    inbox_empty(pump, &tray->inbox);
-    tray->count = 0;
-}
-
-void spray_receive(Pump *pump, Tray *tray, const uint8_t *back, uint8_t *bytes, size_t length, size_t datagram_bytes,
+void spray_receive(Pump *pump, const uint8_t *back, const uint8_t *bytes, size_t length, size_t datagram_bytes,
                    double arrived_s) {
     for (size_t at = 0, stride = datagram_bytes ? datagram_bytes : length; at < length;) {
-        uint8_t *first = bytes + at;
-        Head head = {0}, next;
+        const uint8_t *first = bytes + at;
+        Head head, next;
         bool is_piece = read_piece(pump, first, LESSER(stride, length - at), &head);
-        bool is_sound = is_piece || is_bare(pump, first, LESSER(stride, length - at));
-        int count = is_piece;
+        if (!is_piece && is_bare(pump, first, LESSER(stride, length - at))) bare_arrive(pump, back, first, arrived_s);
+        int count = 1;
         for (at += stride; is_piece && at < length && !head.label.count && count < MOST_BURST; at += stride, count++) {
             if (!read_piece(pump, bytes + at, LESSER(stride, length - at), &next) || !follows(&head, count, &next)) break;
             head.label.count = next.label.count;
         }
-        if (!is_sound) continue;
-        if (tray->count == INBOX_FRAMES) lock(pump), tray_empty(pump, tray), unlock(pump);
-        Arrival *arrival = &tray->arrivals[tray->count++];
-        *arrival = (Arrival){.head = head, .count = count, .bytes = first + is_piece * sizeof head, .stride = stride, .arrived_s = arrived_s};
-        memcpy(arrival->back, back, LANE_BYTES);
-        if (is_piece && tray->inbox.defers) join_pieces(pump, arrival, first + sizeof head);
+        if (!is_piece) continue;
+        bool is_whole = count > 1 && !head.piece && count * head.piece_bytes >= (int)head.length && head.length <= UINT16_MAX;
+        if (is_whole && __atomic_load_n(&pump->most_threads, __ATOMIC_RELAXED)) arrive_whole(pump, back, &head, count, first + sizeof head, stride, arrived_s);
+        else pieces_arrive(pump, back, &head, count, first + sizeof head, stride, arrived_s);
     }
 }
 
@@ -126,8 +112,5 @@ int64_t pump_pull_burst(Pump *pump, uint8_t *way, uint8_t *bytes, int64_t *datag
 }
 
 void pump_push_burst(Pump *pump, const uint8_t *back, const uint8_t *bytes, int64_t length, int64_t datagram_bytes) {
-    Tray tray;
-    tray_open(&tray, false);
-    spray_receive(pump, &tray, back, (uint8_t *)(uintptr_t)bytes, (size_t)length, (size_t)datagram_bytes, clock_s(pump));
-    lock(pump), tray_empty(pump, &tray), unlock(pump);
+    spray_receive(pump, back, bytes, (size_t)length, (size_t)datagram_bytes, clock_s(pump));
 }

@@ -413,7 +413,8 @@ double front_ready_s(Spray *spray, Channel *channel, const Flow *flow, double pr
 
 /* arrivals.c */
 /* So many pieces of one unit, each `stride` after the last. `head` is the first's, with the last's count. */
-void pieces_arrive(Pump *pump, const Arrival *arrival, Inbox *inbox);
+void pieces_arrive(Pump *pump, const uint8_t *back, const Head *head, int count, const uint8_t *bytes, size_t stride,
+                   double arrived_s);
 void bare_arrive(Pump *pump, const uint8_t *back, const void *datagram, double arrived_s); /* any other, checked */
 double arrivals_look(Pump *pump, double now_s);
 void slots_clear(Pump *pump, Channel *channel, bool only_partial);
