@@ -40,7 +40,7 @@ class Slices:
             slices = await self._run(tasks.Cut(await self._blobs.get(version), version, host=host))
         if host not in slices:
             raise Refused(f"version {version} has no host {host!r}", 404)
-        return slices[tasks.SHARED] + slices[host]
+        return slices.get(tasks.SHARED, b"") + slices[host]
 
     async def _cut(self, version: str, done: dict[str, bytes] | None) -> dict[str, bytes]:
         return done or await self._run(tasks.Cut(await self._blobs.get(version), version))
