@@ -23,7 +23,7 @@ Eight processes at once, on 256 MiB each, in pieces of 64 KiB:
 
 So what counts is how often a byte is read from memory. In core-seconds a GB, as profiled in an all-to-all of 64 MiB on eight hosts with frames of 256 KiB:
 
-| Pass | Ordinary array | Shared |
+| Pass | Ordinary array | Shared, by estimate |
 |---|---|---|
 | The rank copies in and out, and its own block | 0.30 | |
 | Two checksums, of which the sender's reads memory | 0.18 | 0.18 |

@@ -103,7 +103,7 @@ With static routes a host opens 24 connections once most of the ports on its pat
 
 ## Left to try
 
-- Take the lock once for a whole read of datagrams, as connections do. A burst now takes it four times at its receiver.
+- Less work under the lock. Taking it once for a whole read of datagrams [lost](bursts.md#datagrams).
 - Send a receipt by a way that is known to work, and not by its unit's port number. With half of the spines dead, that doubles the ways that are answered.
 - Keep an MTU for each peer, and try the stated one again now and then.
 - Give a link with a ceiling its share of the traced ports.
