@@ -87,7 +87,7 @@ class Lease:
             (ctypes.c_double * hosts)(),
             (library.Targets * library.TURNS * hosts)(),
         )
-        c.calm_losses = int(hosts * limits.CALM_LOSSES)
+        c.turns, c.calm_losses = (ctypes.c_uint8 * hosts)(), int(hosts * limits.CALM_LOSSES)
         self.spared: Sequence[Lane] | None = None  # the ways beside which it has its spares
         c.wary_for_s = WARY_S * (hosts <= limits.COPYING_HOSTS)
         c.most_away_s, c.age_s = limits.NOTED_AWAY_S, limits.LEASE_S / 2

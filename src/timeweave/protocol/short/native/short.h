@@ -126,6 +126,7 @@ typedef struct {
     Targets root_by;                    /* a member's first way to the root */
     Targets members, confirmers;        /* the root's first ways to all, and to the witnesses */
     const Targets (*spares)[TURNS];     /* by host: some other ways, which take turns */
+    uint8_t *turns;                     /* and whose turn is next */
     Form decided, committed, saving[3]; /* the last has gaps for a `Saving` too */
     Caller *callers;
     Shape **shapes;
@@ -142,7 +143,7 @@ typedef struct {
     int64_t queues;        /* whether it takes a call behind an open one */
     int64_t *counts;       /* of the open step, as they were when it began */
 
-    int64_t first, number, stage, turn;
+    int64_t first, number, stage;
     uint64_t orders;     /* the newest serial that it has sent or obeyed */
     double wary_s;       /* until when the root and its members speak by all ways */
     double moved_s;      /* when this host last had something new to say */

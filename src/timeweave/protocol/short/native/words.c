@@ -7,11 +7,13 @@
 
 #include "short.h"
 
+enum { MOST_GAPS = 8 }; /* times the first, between two repeats */
+
 static void post(Host *host, Targets to, const uint8_t *datagram, int length) {
     if (to.count) host->post(to.packed, (int)to.count, datagram, length);
 }
 
-static Targets spares_to(const Lease *lease, int64_t position) { return lease->spares[position][lease->turn % TURNS]; }
+static Targets spares_to(Lease *lease, int64_t position) { return lease->spares[position][lease->turns[position]++ % TURNS]; }
 
 static void say_by(Host *host, Lease *lease, Targets to, bool by_all_ways, int kind, const Vote *word) {
     uint8_t datagram[MESSAGE_BYTES];
@@ -82,7 +84,7 @@ static void remind(Host *host, Lease *lease) {
 }
 
 void say_again(Host *host, Lease *lease) {
-    lease->again_s = host->now() + (lease->gap_s *= 2), lease->turn++;
+    lease->again_s = host->now() + (lease->gap_s = fmin(2 * lease->gap_s, MOST_GAPS * lease->repeat_s));
     (lease->vote.source ? ask : remind)(host, lease);
 }
 
@@ -94,7 +96,7 @@ static void answer(Host *host, Lease *lease, const Vote *question) {
     double *answered_s = &lease->answered_s[question->source], news_s = step ? step->go_s : lease->returned_s;
     if (!has_news || has_crossed(lease, fmax(news_s, *answered_s), question->arrived_s)) return;
     uint8_t datagram[MESSAGE_BYTES];
-    note_loss(host, lease, question), *answered_s = host->now(), lease->turn++;
+    note_loss(host, lease, question), *answered_s = host->now();
     post(host, spares_to(lease, (int64_t)question->source), datagram, write_view(host, lease, COPIED, datagram));
 }
 
@@ -113,7 +115,9 @@ static bool hear_word(Host *host, Lease *lease, int kind, const Vote *word) {
     bool is_alike = word->shared == own->shared && word->can_reform == own->can_reform && word->table_ready == own->table_ready;
     if (kind == VOTE && !is_alike) return false;
     if (word->wary && !own->source) note_loss(host, lease, word);
-    note_word(step_of(lease, (int64_t)word->step), kind, word);
+    Step *step = step_of(lease, (int64_t)word->step);
+    if (kind == CONFIRMATION && !step->counts[kind]) await_answer(host, lease); /* the rest are due at once */
+    note_word(step, kind, word);
     return true;
 }
 
@@ -121,7 +125,7 @@ static bool hear_word(Host *host, Lease *lease, int kind, const Vote *word) {
 static void heed(Host *host, Lease *lease, const Orders *reminder) {
     Vote word = lease->last_vote;
     if (word.step != reminder->committed + reminder->witnessed) return;
-    word.wary = lease->vote.wary = true, beware(host, lease), lease->turn++;
+    word.wary = lease->vote.wary = true, beware(host, lease);
     say_by(host, lease, lease->root_by, true, reminder->witnessed ? VOTE : CONFIRMATION, &word);
 }
 
