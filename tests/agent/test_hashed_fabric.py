@@ -1,5 +1,6 @@
 """Real agents on a testbed whose switches hash."""
 
+import json
 import os
 import re
 import subprocess
@@ -16,6 +17,7 @@ from tests.survey.test_survey import leaves
 from tests.waiting import eventually
 from timeweave.cli import main
 from timeweave.model.faults import Fault
+from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.testbed import api
 from timeweave.testbed.linux import program
 
@@ -100,6 +102,16 @@ def test_data_leaves_as_datagrams_from_many_ports_and_fits_every_path(tmp_path, 
         assert counts("FragCreates") == fragments
         assert "ECMP" not in status(bed)
         assert not any("rehashed" in log.read_text() for log in bed.folder.glob("logs/agent*"))
+
+
+def test_datagrams_spread_over_the_cables_of_a_bond(tmp_path):
+    links = tuple(Link(name, "sw", 40, bond=4) for name in "ab")
+    topology = Topology((Host("a"), Host("b")), links, (Switch("sw"),), "ecmp")
+    with api.up(topology, tmp_path, slowdown=1000, workers=1) as bed:
+        step(bed, 20)
+        for line in in_hosts(bed, program("tc"), "-s", "-j", "qdisc").splitlines():
+            sent = [q["bytes"] for q in json.loads(line) if q["kind"] == "tbf" and "parent" in q]
+            assert len(sent) == 4 and min(sent) > sum(sent) / 16, sent
 
 
 def test_steps_go_on_where_ports_choose_nothing_and_status_says_why(tmp_path):

@@ -223,3 +223,16 @@ def test_datagrams_keep_to_the_allowed_ports_unless_none_of_those_is_answered(ri
 def test_impossible_sizes_are_refused(rig, given):
     with pytest.raises(TimeweaveError, match="cannot leave in bursts"):
         rig.hosts[0].pump.spray(1, *given)
+
+
+def test_silent_hosts_share_one_budget_of_scouts():
+    """If they are only late, a volley for each would make them later."""
+    with Rig(41, threads=0) as rig:
+        near = Sprayer(rig, 0)
+        near.carry = lambda burst: []
+        for host in range(1, 41):
+            near.start(stream(SEND, host, 4096, 4096), [noise(4096, 0)], [near.path(host)], host)
+        for _ in range(400):  # 2 s
+            rig.turn()
+        scouts = Counter(burst.lane[0] for burst in near.sent if not has_payload(burst))
+        assert len(scouts) == 40 and sum(scouts.values()) < 1200

@@ -49,7 +49,7 @@
 #define CROWDED_TRIPS 1.5 /* of its usual round trips, from which others' queues raise its need */
 #define LAG_GAIN 1.5      /* targets, for each round trip by which a host lags behind its group */
 #define HURRY 4.0         /* of its growth again, for each such round trip, where queues show */
-#define MOST_HURRY 8.0    /* times its growth, and its target: answers that queue on the way back hold its window too */
+#define MOST_HURRY 8.0    /* times its growth: answers that queue on the way back hold its window too */
 #define LAG_BIAS 0.1      /* round trips by which others' heads are out of date */
 #define OTHERS 10.0       /* units in the running mean of that lag */
 #define LEAST_TARGET 0.15 /* of the usual one, for a host that leads */
@@ -72,7 +72,7 @@
 #define HEDGE 2.0          /* and so many targets, since a needless repeat crosses the full link too */
 #define CHEAP_BYTES 2048.0 /* a brief step's unit that is shorter costs little to repeat, and waits for no target */
 #define BACK_OFF 1.5       /* times its channel's latest round trip, at the least, once it has been overdue twice */
-#define DEFERRAL 50.0      /* targets for which an overdue unit waits behind new ones: it may only be late */
+#define DEFERRAL 50.0      /* targets for which an overdue unit waits behind new ones, unless a sum awaits it: it may only be late */
 #define STALE_TRIPS 2.0    /* with no receipt from a rack, after which scouts' round trips count */
 
 /* Ways, and the scouts that go beside units. */
@@ -99,6 +99,13 @@
 #define AHEAD_MOVING 0.28   /* the chance to take the new way, for each round trip that it gains. More makes links swing */
 #define AHEAD_JUMPING 1.0   /* and for one that is far quicker */
 #define SCOUTED_BYTES 100e3 /* that may follow one scout */
+
+/* A host's budget of scouts. Hosts that are only late look silent, and a storm of scouts would make them later. */
+#define MOST_SCOUTS 384.0      /* that it saves up. Half are kept for losses and silences */
+#define SCOUTS_PER_S 64.0      /* that it gets in any case */
+#define BYTES_A_SCOUT 4096.0   /* that are answered, for one more */
+#define FINDERS_SCOUTS 8.0     /* for an echo that ends a silence, so that a search which finds ways pays for itself */
+#define VOLLEY_SHARE (1 / 24.0) /* of the budget, that one volley may take. It always has one scout */
 
 /* Dead ways, and silent hosts. */
 #define DEAD_PROBES 2.0        /* by a lost way that go unanswered while its host is heard, after which it is dead */
@@ -298,6 +305,7 @@ struct Spray {
     Mask *masks; /* a hash table */
     uint32_t mask_count, mask_room;
     int64_t partial_count;
+    double budget, budget_s; /* of scouts, and when it last grew */
     double noise_s, mean_noise_s;
     double bytes_per_s; /* of the latest sender's links: a relay knows no other rate */
     double wake_s, volley_s, sweep_s;
@@ -367,6 +375,7 @@ void way_arrived(Channel *channel, const uint8_t *back, const Label *label);
 void ways_look_ahead(Pump *pump, Channel *channel, const Flow *flow, double left_s); /* until its frame is due */
 double ways_ready_s(Pump *pump, Channel *channel, const Flow *flow); /* until when a frame waits for its scouts */
 bool ways_are_in_doubt(Spray *spray, Channel *channel, double now_s);
+double ways_budget(Pump *pump, double gain); /* returns the scouts that this host may now send */
 void ways_scout(Pump *pump, Channel *channel, int count);
 void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arrived_s);
 

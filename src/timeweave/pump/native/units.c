@@ -237,7 +237,8 @@ static void overdue(Pump *pump, Unit *unit, double now_s) {
     way_lost(pump, unit, now_s);
     gauge_lost(pump, unit->message, unit->draw, bytes);
     if (unit->tries >= SILENT_TRIES && channel->heard_s < unit->sent_s) channel_fall_silent(pump, channel, now_s);
-    defer(spray, unit, unit->sent_s + DEFERRAL * flow->queue_s);
+    bool is_awaited = flow->run && flow->run->program->arithmetic.type != NO_SUM;
+    defer(spray, unit, is_awaited ? now_s : unit->sent_s + DEFERRAL * flow->queue_s);
 }
 
 static Unit *unit_for(const Message *message, const Receipt *receipt) {
@@ -287,6 +288,7 @@ void unit_hear(Pump *pump, const Receipt *receipt, double arrived_s) {
     Channel *channel = channel_named(pump, receipt->label.channel, false);
     if (!channel) return;
     double now_s = clock_s(pump);
+    if (receipt->label.kind == ECHO && channel->silent_s) ways_budget(pump, FINDERS_SCOUTS);
     channel_hear(pump, channel, now_s);
     if (receipt->label.kind == ECHO) return ways_echoed(pump, channel, receipt, arrived_s);
     Message *message = message_of(channel, receipt->label.message);
@@ -313,6 +315,7 @@ void unit_hear(Pump *pump, const Receipt *receipt, double arrived_s) {
         return;
     }
     take_news(message, receipt);
+    spray->budget += bytes / BYTES_A_SCOUT;
     Draw draw = {receipt->label.end, receipt->label.port};
     gauge_arrived(pump, channel, message->flow, draw, bytes, delay);
     if (!unit || unit->timer < 0) gauge_lost(pump, message, draw, -bytes);

@@ -67,10 +67,20 @@ static void count_echo(Spray *spray, double sent_s, double now_s) {
     spray->scouts = spray->echoes = 0, spray->counted_s = now_s;
 }
 
+double ways_budget(Pump *pump, double gain) {
+    Spray *spray = pump->spray;
+    double now_s = clock_s(pump), rested_s = fmax(now_s - spray->budget_s, 0);
+    spray->budget_s = now_s;
+    return spray->budget = within(spray->budget + gain + SCOUTS_PER_S * rested_s, 0, MOST_SCOUTS);
+}
+
+static bool has_scouts_to_spare(Pump *pump) { return ways_budget(pump, 0) > MOST_SCOUTS / 2; }
+
 /* One that goes ahead of a frame names that frame's flow. */
 static void scout(Pump *pump, const Channel *channel, Draw draw, int errand, const Flow *flow) {
     double now_s = clock_s(pump);
     draw = allowed(pump->spray, channel, draw, now_s);
+    ways_budget(pump, -1);
     pump->spray->scouts += pump->spray->wary_s && is_fair(channel, draw, errand);
     Burst *burst = spray_reply(pump->spray);
     Label label = {.channel = channel->id, .message = (uint32_t)errand, .kind = SCOUT, .port = draw.port, .end = draw.end};
@@ -80,6 +90,7 @@ static void scout(Pump *pump, const Channel *channel, Draw draw, int errand, con
 }
 
 void ways_scout(Pump *pump, Channel *channel, int count) {
+    count = (int)within(VOLLEY_SHARE * ways_budget(pump, 0), 1, count);
     while (count--) scout(pump, channel, draw_new(pump->spray, channel), BESIDE, NULL);
 }
 
@@ -97,6 +108,7 @@ void ways_look_ahead(Pump *pump, Channel *channel, const Flow *flow, double left
     bool shows = queues_show(spray, flow);
     if (shows && (channel->frames > flow->sparse_frames || left_s < 2 * channel->latency_s)) return;
     if (!shows && channel->has_good && spray_chance(spray) > AHEAD_SCOUTING * fmax(fullness(spray, channel, flow), 0.01)) return;
+    if (!has_scouts_to_spare(pump)) return;
     bool keeps = !shows || has_dead_ways(spray, channel, now_s) || spray_chance(spray) < AHEAD_KEEPING;
     if (!keeps || !(channel->idle_count || channel->has_good)) channel->ahead.usual = draw_new(spray, channel);
     else channel->ahead.usual = channel->idle_count ? idle_at(channel, 0)->draw : channel->good;
@@ -110,7 +122,7 @@ double ways_ready_s(Pump *pump, Channel *channel, const Flow *flow) {
     if (!channel->ahead.is_open || channel->silent_s || fmin(channel->ahead.usual_s, channel->ahead.best_s) < INFINITY) return 0;
     double wait_s = flow->usual_trip_s + AHEAD_WAIT * flow->deepest_s;
     if (!channel->ahead.has_more && clock_s(pump) >= channel->ahead.sent_s + wait_s) {
-        for (int i = 0; i < SILENT_SCOUTS; i++) scout(pump, channel, draw_new(pump->spray, channel), BEFORE, flow);
+        for (int i = 0; i < SILENT_SCOUTS && has_scouts_to_spare(pump); i++) scout(pump, channel, draw_new(pump->spray, channel), BEFORE, flow);
         channel->ahead.has_more = true;
     }
     return channel->ahead.sent_s + (1 + channel->ahead.has_more) * wait_s;
@@ -201,7 +213,8 @@ void way_choose(Pump *pump, Unit *unit, double now_s) {
     }
     if (is_scouted) unit->draw = channel->ahead.best, unit->last_queue_s = NAN;
     unit->draw = allowed(spray, channel, unit->draw, now_s);
-    if (!is_scouted && !is_accepted(channel) && spray_chance(spray) < SCOUTING * within(fullness(spray, channel, flow), 0.1, 1)) ways_scout(pump, channel, 1);
+    if (!is_scouted && !is_accepted(channel) && spray_chance(spray) < SCOUTING * within(fullness(spray, channel, flow), 0.1, 1) && has_scouts_to_spare(pump))
+        ways_scout(pump, channel, 1);
 }
 
 /* If all of a slow link's senders left it at once, they would only carry its queue to another. So the
