@@ -28,7 +28,7 @@ def test_a_rack_that_many_hosts_send_to_is_not_overfilled():
     job = clusters.whole_cluster(topology, "all-to-all", 48 << 13)
     faults = last_uplinks(topology, 0.25, 1, 0, 2)
     result = simulate(Scene(job, 3, faults, slowdown=500, gap_s=0.05, warm_up_steps=0))
-    assert result.ok and max(step.ratio for step in result.steps) < 1.45
+    assert result.ok and sum(step.drops for step in result.steps) < 200  # without lockstep, 860
 
 
 def test_a_link_that_was_dead_is_used_in_the_step_that_it_heals():

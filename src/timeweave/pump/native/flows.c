@@ -209,7 +209,8 @@ void flow_answered(Spray *spray, Flow *flow, Channel *channel, int bytes, Delay 
     if (!flow->trip_s) flow->trip_s = delay.trip_s + spray->noise_s;
     double usual_s = delay_target_s(spray, channel, flow);
     double lag = flow->lag_s ? flow->lag * flow->span_s / flow->trip_s + LAG_BIAS : 0;
-    double target_s = usual_s * flow_boldness(flow) * within(1 + LAG_GAIN * lag, LEAST_TARGET, MOST_TARGET);
+    double most = within(FULLEST * FULL_QUEUE_BYTES / channel->bytes_per_s / usual_s, MOST_TARGET, MOST_HURRY);
+    double target_s = usual_s * flow_boldness(flow) * within(1 + LAG_GAIN * lag, LEAST_TARGET, most);
     double change = GROWTH * within((target_s - fmax(delay.queue_s, 0)) / fmin(flow->trip_s, DELAY_TARGETS * usual_s), -LEAST_CHANGE, 1);
     if (flow->is_opening && region_of(spray, channel)->queue_s > usual_s) flow->is_opening = false;
     if (change > 0 && queues_show(spray, flow)) change *= within(1 + HURRY * lag, 1, MOST_HURRY);

@@ -49,11 +49,12 @@
 #define CROWDED_TRIPS 1.5 /* of its usual round trips, from which others' queues raise its need */
 #define LAG_GAIN 1.5      /* targets, for each round trip by which a host lags behind its group */
 #define HURRY 4.0         /* of its growth again, for each such round trip, where queues show */
-#define MOST_HURRY 8.0    /* times its growth: answers that queue on the way back hold its window too */
+#define MOST_HURRY 8.0    /* times its growth, and its target: answers that queue on the way back hold its window too */
 #define LAG_BIAS 0.1      /* round trips by which others' heads are out of date */
 #define OTHERS 10.0       /* units in the running mean of that lag */
 #define LEAST_TARGET 0.15 /* of the usual one, for a host that leads */
-#define MOST_TARGET 3.0   /* and for one that lags */
+#define MOST_TARGET 3.0   /* and for one that lags, */
+#define FULLEST 0.75      /* unless more is still within so much of a full queue */
 
 /* The window that a rack's senders share. */
 #define FRONT_LEAD 1.2  /* targets by which a frame may be ahead of those that arrive. With half, links run empty */
