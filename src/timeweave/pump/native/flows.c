@@ -79,8 +79,7 @@ static void begin(Pump *pump, Run *run) {
     double usual_bytes = bytes * fmin(flow->trip_s / flow->span_s, 1) + spray->given.datagram_bytes;
     flow->usual_bytes = usual_bytes * flow->span_s;
     flow->least_bytes = fmax(LEAST_WINDOW * usual_bytes, spray->given.datagram_bytes);
-    double least = queues_show(spray, flow) ? 1 : LEAST_OPENING; /* lockstep.c then holds back what is too much */
-    flow->window_bytes = is_new ? usual_bytes : within(flow->window_bytes, least * usual_bytes, slackened(flow, MOST_OPENING) * usual_bytes);
+    flow->window_bytes = is_new ? usual_bytes : within(flow->window_bytes, LEAST_OPENING * usual_bytes, slackened(flow, MOST_OPENING) * usual_bytes);
 }
 
 void flow_leave(Pump *pump, Run *run) {

@@ -44,10 +44,22 @@ static double reached_s(const Front *front, const Flow *flow, double progress, d
     return front->at_s + fmin(gap_s / front->pace, gap_s + MOST_SLIP * target_s);
 }
 
+/* The queue that a frame meets may be another group's. */
+static double others_target_s(Spray *spray, const Flow *flow) {
+    double most_s = 0;
+    int searched = 0;
+    EACH(node, &spray->flows) {
+        const Flow *other = OWNER(node, Flow, node);
+        if (searched++ == MOST_SEARCHED) break;
+        if (other != flow && other->flying_bytes > 0) most_s = fmax(most_s, other->deepest_s);
+    }
+    return most_s;
+}
+
 /* When a frame may leave that is so far into its timetable. */
 double front_ready_s(Spray *spray, Channel *channel, const Flow *flow, double progress) {
     double target_s = fmin(QUEUE_SHARE * FULL_QUEUE_BYTES / channel->bytes_per_s, flow->deepest_s) + spray->noise_s;
-    double lead_s = FRONT_LEAD * target_s * fmax(flow_boldness(flow), 1); /* since a queue may be others' */
+    double lead_s = FRONT_LEAD * target_s * fmax(flow_boldness(flow), 1) + others_target_s(spray, flow);
     double own_s = reached_s(&channel->front, flow, progress, target_s);
     return fmax(own_s, reached_s(&region_of(spray, channel)->front, flow, progress, target_s)) - lead_s;
 }
