@@ -93,7 +93,8 @@ def listed(edges):
     return chunks
 
 
-def test_one_period_of_a_sum_gives_agents_the_edges_of_all_its_repeats():
+def test_one_period_of_a_sum_gives_agents_the_edges_of_all_its_repeats(monkeypatch):
+    monkeypatch.setattr("timeweave.protocol.cutter.TINY_PIECE_BYTES", 0)  # or some are joined
     tied = 0
     for seed in range(24):
         workload = random_workload(seed, max_hosts=7, block_bytes=4096)
