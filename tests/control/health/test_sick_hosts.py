@@ -62,9 +62,11 @@ def test_slow_ports_are_left_though_their_peers_lose_packets():
     assert job.made == [("h5", "h16")]
 
 
-def test_a_rating_that_the_steps_belie_moves_nothing():
+@pytest.mark.parametrize("overrun", [0, 0.5])
+def test_a_rating_that_the_steps_belie_moves_nothing(overrun):
     job = warm()
     job.misrated["h5"] = 0.1
+    job.queued.update(dict.fromkeys(job.hosts, overrun))
     job.run(120)
     assert not job.made and not job.health.sick_hosts()
 

@@ -19,6 +19,7 @@ SAMPLE_GAP_S = 0.197  # no round number, with which a program's rhythm might kee
 LISTED_HOSTS = 32  # for each symptom: a rack or two
 LISTED_SHARE = 0.02  # of the time, at least
 BORNE_OUT = 0.75  # of the time that a guess at rates predicts. Ratings err by a quarter
+CROWDED = 1.6  # times its plan, that a step takes on busy cores. A belied rating explains none
 MOST = 0.75  # of the hosts. What so many lose is the job's nature, and no sickness
 
 
@@ -82,7 +83,8 @@ class Delays:
             scale = float(step.planned_s / (step.summary.finish_s or 1))
             took_s = (moving_s - step.uneven_s) / scale if scale else 0.0
             own_s = np.where(took_s > BORNE_OUT * needs.alike_s, needs.alike_s, needs.own_s)
-            gains_s = weight * scale * (own_s.clip(max=took_s) - needs.floor_s).clip(0)
+            floor_s = needs.floor_s * np.where(took_s > BORNE_OUT * own_s, 1, CROWDED)
+            gains_s = weight * scale * (own_s.clip(max=took_s) - floor_s).clip(0)
             self._charge("ports", gains_s)
             in_all_s = weight * scale * (min(needs.all_s, took_s) - needs.whole_s)
             self.links_s += max(in_all_s - float(gains_s.max()), 0.0)
