@@ -86,6 +86,7 @@ A step that keeps its pace has no overdue frames, and gains nothing.
 | 4, 4 MiB | 1.91; 1.36 | 1.64; 1.18 | 1.03; 0.71 | 0.68; 0.48 | 1.88; 1.65 | 1.84; 1.66 |
 | 4, 16 MiB | 1.30; 0.83 | 1.20; 0.83 | 0.73; 0.54 | 0.57; 0.48 | 1.93; 1.79 | 1.82; 1.76 |
 | 4, 64 MiB | 1.05; 0.80 | 0.78; 0.64 | 0.31; 0.37 | 0.35; 0.28 | 1.57; 1.63 | 1.34; 1.33 |
+| 4, 256 MiB | | 0.78 | 0.33 | 0.37 | | 1.37 |
 | 8, 1 MiB | 1.21; 0.99 | 1.65; 1.21 | 0.48; 0.38 | 0.26; 0.21 | 0.57; 0.59 | 0.60; 0.52 |
 | 8, 4 MiB | 2.31; 1.56 | 2.00; 1.46 | 1.03; 0.82 | 0.59; 0.52 | 1.73; 1.57 | 1.89; 1.86 |
 | 8, 16 MiB | 2.22; 1.45 | 1.87; 1.51 | 0.98; 0.74 | 0.66; 0.57 | 2.10; 2.20 | 2.01; 2.37 |
