@@ -82,7 +82,10 @@ class Lease:
         for step in c.steps:
             step.said, step.votes = (ctypes.c_uint8 * hosts)(), (library.Vote * hosts)()
         for sample in () if roster.me else c.samples:
-            sample.called_s = (ctypes.c_double * hosts)()
+            sample.called_s, sample.away_s = (
+                (ctypes.c_double * hosts)(),
+                (ctypes.c_double * hosts)(),
+            )
         c.answered_s, c.spares = (
             (ctypes.c_double * hosts)(),
             (library.Targets * library.TURNS * hosts)(),
@@ -179,7 +182,12 @@ class Lease:
         for it in c.samples[: c.sample_count]:
             shape, called_s = self.shapes[it.shape], np.array(it.called_s[: c.hosts])
             times_s = max(it.previous_s, began_s), it.committed_s, shape.c.planned_s
-            found.append(Sample(shape.ran.compiled.summary, called_s, *times_s))
+            away_s, median = np.array(it.away_s[: c.hosts]), called_s.argsort()[(c.hosts - 1) // 2]
+            excused_s = np.minimum(away_s - away_s[median], called_s - called_s[median]).clip(0)
+            found.append(
+                sample := Sample(shape.ran.compiled.summary, called_s - excused_s, *times_s)
+            )
+            sample.last_s, sample.away_s = float(called_s.max()), float(away_s[median])
         c.sample_count = 0
         return found
 

@@ -89,7 +89,7 @@ Timed = _structure(
     "Timed",
     ("shape", c_int64),
     ("previous_s committed_s", c_double),
-    ("called_s", ctypes.POINTER(c_double)),
+    ("called_s away_s", ctypes.POINTER(c_double)),
 )
 Lease = _structure(
     "Lease",

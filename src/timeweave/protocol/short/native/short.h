@@ -116,7 +116,7 @@ typedef struct Tables Tables;
 /* A step that spans a multiple of the host's sample_gap_s, as the root saw it. */
 typedef struct {
     int64_t shape;
-    double previous_s, committed_s, *called_s;
+    double previous_s, committed_s, *called_s, *away_s;
 } Timed;
 
 typedef struct {

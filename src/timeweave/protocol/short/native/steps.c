@@ -175,7 +175,8 @@ static void sample(const Host *host, Lease *lease, const Step *step) {
     if ((int64_t)(lease->returned_s / host->sample_gap_s) == (int64_t)(step->committed_s / host->sample_gap_s)) return;
     Timed *kept = &lease->samples[lease->sample_count++];
     kept->shape = step->shape, kept->previous_s = lease->returned_s, kept->committed_s = step->committed_s;
-    for (int64_t i = 0; i < lease->hosts; i++) kept->called_s[i] = called_s(&step->votes[i]);
+    for (int64_t i = 0; i < lease->hosts; i++)
+        kept->called_s[i] = called_s(&step->votes[i]), kept->away_s[i] = (double)step->votes[i].arrival[2] / 1e6;
 }
 
 /* Once the pump has let go of the clients' buffers. */
