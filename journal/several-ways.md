@@ -30,3 +30,5 @@ copies still lose one word in 32, and a lost release is copied only once before 
 
 Copies also cost leases. On four ECMP hosts that shared two cores, late answers made the group wary with no loss. Then 49% of its calls ran in C, at a median of 4.3 ms, against 86% and 2.3 ms with no copies
 (one run each). On four cores, over 99% did. The C should drop orders that only repeat what it knows.
+
+Both were taken up in [paced steps in C](paced-leases.md).

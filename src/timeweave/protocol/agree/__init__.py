@@ -32,4 +32,6 @@ The root soon reminds the hosts whose word it lacks. Whatever else is lost, a me
 repeats its whole state to the root, and is answered with the root's. Where switches hash, a lost
 frame or message makes a small group *wary* for a while: the root and each member then send all
 their words to each other by several ways at once, beside any shortcut.
+
+A member whose step runs in the C of `short` says `Called` in place of its state.
 """
