@@ -19,7 +19,7 @@ from timeweave.protocol.advice import Steering
 from timeweave.protocol.agree.messages import Table
 from timeweave.protocol.agree.versions.choice import DIRECT_KEY, Versions, bequest
 from timeweave.protocol.calls import VARYING_KEY, HostCall, RankCall, Roster, plan_size
-from timeweave.protocol.exchange.experts.call import _key
+from timeweave.protocol.exchange.experts.call import key_of as tokens_key
 from timeweave.remote.connection import Refused
 from timeweave.remote.messages import (
     GroupOrders,
@@ -93,8 +93,8 @@ def test_a_small_first_call_with_counts_does_not_keep_later_ones_from_the_jobs_s
 def test_a_dispatch_of_the_submitted_tokens_takes_the_jobs_schedule(tokens, token_bytes, classes):
     experts = Experts(6, 2, tokens, token_bytes)
     demand = Demand("all-to-all", HOSTS, (1, 1, 1), experts.size(3), "", True, experts=experts)
-    assert takes(demand, asked_for(_key(6, 2, *classes), 0))
-    assert not takes(demand, asked_for(_key(6, 3, *classes), 0))
+    assert takes(demand, asked_for(tokens_key(6, 2, *classes), 0))
+    assert not takes(demand, asked_for(tokens_key(6, 3, *classes), 0))
 
 
 def test_a_short_call_that_fits_its_job_takes_no_other_schedule_unlabelled(monkeypatch):
