@@ -76,11 +76,42 @@ had some, and the controllers' only if they knew its schedule. So the answer dep
 step ended, which a busy one does not. That step now takes the first rating in its unbroken run of slow steps. This cause was found by reading the code, and a
 test of that order of events failed before the fix. The failing run's own steps were not kept.
 
+## Slow ports, and evidence that was lost
+
+Two runs of the bad day kept 99.58 and 98.32%. In the second, a host with ports at 10% was never left, which cost 1,098 s of the day. That run had no log. Runs of its seed on crowded cores showed three faults of the rule:
+
+| Fault | Change |
+|---|---|
+| A host's two ports were rated 15 s apart, and one slow port of two costs little on paper | Its ports count as alike, if the step took as long as that predicts |
+| Four hosts that sent to the slow one lost packets. With four spares, that could pass for "more hosts are as slow" | Lost packets do not count against leaving slow ports |
+| Hot ranks' healthy ports were rated at 11%, and charged a third of the time, though steps took half of what that predicts | No more is charged than the step took beyond a whole one |
+
+Accounts were also kept by generation, so each reform began them anew. That is the likely reason why the fault records moved only two of five late hosts in 25 s, though those records were not made again. A new group now takes over what hosts owe.
+A move is taken to cost 1.5 s and not 2.5, since a late rank was left only after 16 to 20 s. It now takes 13 to 14.
+
+Three more runs, one with the seed that had failed, kept 99.77, 99.88 and 99.95%, and left every sick host within 19 s. These changes were not measured apart. Flaps cost 0 to 0.14 s in those runs and about 0.6 s in the two before, with no change here that bears on them, and the larger cost would take 0.3 points off.
+
+**That made four needless moves,** all for ports, each after 17 to 19% for about 25 s. That is the usual overrun of a step on crowded cores, put down to a wrong rating, and the lower cost of a move let it through.
+A rating that the step belies now explains nothing below 1.6 times the plan. The three runs were not repeated after that.
+
+## Later runs on busy cores
+
+With four spinning processes on the same core, `bad_day --healthy-s` moved no rank in 24 minutes before those changes. With all but the last two of them it moved none in 40 minutes, and no account came above 0.9 of the 1.5 s that a move needs.
+
+These ran once each, on 16 hosts that shared one core, and no block was wrong:
+
+| Fault | Throughput, of the healthy job's | What happened |
+|---|---|---|
+| A host is killed every 10 s | 97% | One failed step in seven kills. It was never chosen again |
+| A fifth of one port's packets are damaged | 105% by TCP, 102% by datagrams | `status` named the port. By datagrams, a fifth of the damaged frames were put down to the host's other port |
+| A host freezes for 26 s in every 34, with no spare | 47% | It was admitted at once the first time, and cost a second silence. A first freeze now brings a wait of half of the limit |
+
 ## Left to try
 
 - Judge a hot rank by its time for each byte against its own past, so that a slow host under a hot expert is found.
 - Probe an idle spare's ports before a move. A host that was slow now only rests, and is then tried again.
-- Keep relays and a coordinator off a sick host that is outside the job, or in a job with no spare.
+- Keep relays off a sick host that is outside the job, or in a job with no spare.
+- Measure slow ports without the coordinator's ratings, which come late and can be wrong.
+- Time the healthy job for longer in the bad day. Its noise hides small costs.
 - Move a rack when its uplinks are slow and a spare rack exists.
 - Learn a move's cost from the state's size before the first move. A large state's first move may come too soon.
-- Give `Health.move` a command, for an operator who wants one job off one host.
