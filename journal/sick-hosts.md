@@ -92,11 +92,11 @@ A move is taken to cost 1.5 s and not 2.5, since a late rank was left only after
 Three more runs, one with the seed that had failed, kept 99.77, 99.88 and 99.95%, and left every sick host within 19 s. These changes were not measured apart. Flaps cost 0 to 0.14 s in those runs and about 0.6 s in the two before, with no change here that bears on them, and the larger cost would take 0.3 points off.
 
 **That made four needless moves,** all for ports, each after 17 to 19% for about 25 s. That is the usual overrun of a step on crowded cores, put down to a wrong rating, and the lower cost of a move let it through.
-A rating that the step belies now explains nothing below 1.6 times the plan. The three runs were not repeated after that.
+A rating that the step belies now explains nothing below 1.6 times the plan. One run on two cores then left the slow host after 13.5 s, and no other. But a wrong rating that matched its steps still came to the threshold, so no rating explains the first 15% over the plan. No real run has followed that.
 
 ## Later runs on busy cores
 
-With four spinning processes on the same core, `bad_day --healthy-s` moved no rank in 24 minutes before those changes. With all but the last two of them it moved none in 40 minutes, and no account came above 0.9 of the 1.5 s that a move needs.
+With four spinning processes on the same core, `bad_day --healthy-s` moved no rank in 24 minutes before those changes. With all but the last three of them it moved none in 40 minutes, and no account came above 0.9 of the 1.5 s that a move needs.
 
 These ran once each, on 16 hosts that shared one core, and no block was wrong:
 

@@ -71,7 +71,7 @@ def test_a_rating_that_the_steps_belie_moves_nothing(overrun):
     assert not job.made and not job.health.sick_hosts()
 
 
-@pytest.mark.parametrize(("took_s", "lost_s"), [(10.0, 9.0), (1.9, 0.82), (1.0, 0.0)])
+@pytest.mark.parametrize(("took_s", "lost_s"), [(10.0, 8.85), (1.9, 0.67), (1.0, 0.0)])
 def test_a_port_that_is_not_yet_rated_is_as_slow_as_its_twin_if_the_steps_say_so(took_s, lost_s):
     job, cables = Job(size=2), [Link(host, leaf, 100, 0) for host in ("h0", "h1") for leaf in "ab"]
     topology = Topology((Host("h0"), Host("h1")), tuple(cables), (Switch("a"), Switch("b")))

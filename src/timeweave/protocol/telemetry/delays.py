@@ -19,7 +19,8 @@ SAMPLE_GAP_S = 0.197  # no round number, with which a program's rhythm might kee
 LISTED_HOSTS = 32  # for each symptom: a rack or two
 LISTED_SHARE = 0.02  # of the time, at least
 BORNE_OUT = 0.75  # of the time that a guess at rates predicts. Ratings err by a quarter
-CROWDED = 1.6  # times its plan, that a step takes on busy cores. A belied rating explains none
+WHOLE = 1.15  # times its plan, that a step on whole links may take
+CROWDED = 1.6  # and on busy cores. A rating that the step belies explains none of that
 MOST = 0.75  # of the hosts. What so many lose is the job's nature, and no sickness
 
 
@@ -83,7 +84,7 @@ class Delays:
             scale = float(step.planned_s / (step.summary.finish_s or 1))
             took_s = (moving_s - step.uneven_s) / scale if scale else 0.0
             own_s = np.where(took_s > BORNE_OUT * needs.alike_s, needs.alike_s, needs.own_s)
-            floor_s = needs.floor_s * np.where(took_s > BORNE_OUT * own_s, 1, CROWDED)
+            floor_s = needs.floor_s * np.where(took_s > BORNE_OUT * own_s, WHOLE, CROWDED)
             gains_s = weight * scale * (own_s.clip(max=took_s) - floor_s).clip(0)
             self._charge("ports", gains_s)
             in_all_s = weight * scale * (min(needs.all_s, took_s) - needs.whole_s)
