@@ -93,12 +93,13 @@ Fans and their weights, races and pings, the redialling of lanes, the choice bet
 TCP's figures are from 0.6.0, with other numbers of steps, but for the 64 slowed hosts. Those hosts, and the sites 5 ms apart, ran before the last changes. Datagrams lose where a pair has one frame a step and a link is slow.
 The worst step of `pods-40ms` has its data by 1.25, and then waits for its commit.
 
+[lockstep.md](lockstep.md) has what mended the large slowed cases.
+
 ## Left to try
 
 - **Static routes** as channels whose ends are the plan's routes. Sheaves and twins could then go, and a cap on each flow would cost nothing there. Today it still costs up to ten times.
 - **A healed link** is found by chance: a scout must draw it, and then win a low chance to move. On 16 slowed hosts that takes three steps. Traced routes would let all pairs of a rack share what one has learned.
 - **A window for each receiver,** where a pair has hundreds of units in flight. One popular host then would not slow the frames to the others, and losses would say which link is full.
 - **On fast links a lossy link** cuts the window as a full one does, since no queue can be seen there.
-- **A rack that many hosts send to** is a small part of each one's window, so they keep its queues full. A brake for each rack, kept from step to step, is the likeliest cure for the large cases above.
 - **Two copies** of a unit that is lost at a step's end, which would save a round trip on long links.
 - **ECN,** where switches mark, would show queues that are shorter than the hosts' noise.
