@@ -16,6 +16,16 @@ Unless they say otherwise, figures are from three cores of a busy machine.
 | Routings of up to 4 MiB are gathered, with one byte for a choice | `experts two-racks --simulated --racks 4 --servers 8`, median of five steps | 1.085 of the bound | 1.076 |
 | A `Job`'s combine by teams | `reproducible_sums --job --ranks 4 1MiB`, one run | 3.2 times a plain one | 1.7 |
 
+## The targets
+
+| Target | Result |
+|---|---|
+| 4 KiB in 1 ms | Missed. `short_experts` gave 2.9, 3.3 and 3.0 ms, beside plain all-to-alls of 0.57, 0.73 and 0.68. That is 4.5 to 5.2 all-to-alls. One run of the old code, in a like script, took 7.9 |
+| The first row in 10 ms | Almost surely missed, and not measured on idle cores. With `first_token`'s 23 processes on three cores and shorter rows, ranks handed over after 105 to 165 ms, against 137 to 191 with three steps. The agent's own part was 7 ms on idle cores, and has not changed |
+| 85% hidden | Missed: 80 and 84% through PyTorch, and 75% with the counts first. Deferred, 85% |
+
+Old and new code were not timed in turn, so each gain is only roughly known.
+
 ## Arrays as arguments
 
 Asking numpy for an array's address takes longer than a short call's whole work. So these functions take the arrays themselves, through `PyObject_GetBuffer`.
