@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from benchmarks.clusters import leaf_spine
-from tests.open_bugs import still_open
 from tests.simulation.spine import Spine
 
 TOPOLOGY = leaf_spine(4, 4, 2)
@@ -24,7 +23,6 @@ def test_jobs_that_start_together_keep_to_their_shares_and_blame_no_link():
     assert spine.network.shunned == set()
 
 
-@still_open("such a step takes 1.12 to 1.16 times its bound", r"1\.15 \*", AssertionError)
 def test_a_job_has_the_links_to_itself_while_the_others_idle():
     spine = Spine(TOPOLOGY, ACROSS)
     assert spine.for_share_s[0] > 3.9 * spine.alone_s[0]
