@@ -6,6 +6,7 @@ from itertools import pairwise
 
 import pytest
 
+from benchmarks import clusters
 from tests.graphs import random_workload
 from timeweave.errors import TimeweaveError
 from timeweave.model.flat import expanded
@@ -110,6 +111,15 @@ def test_one_period_of_a_sum_gives_agents_the_edges_of_all_its_repeats(monkeypat
             assert listed(part.receives) == listed(wanted.receives)
             tied += len(part.sends.knots) > 0
     assert tied
+
+
+@pytest.mark.parametrize(("repeats", "edges"), [(4, 4), (512, 1)])
+def test_only_a_sums_tiny_pieces_share_their_edges(repeats, edges):
+    workload = clusters.whole_cluster(clusters.leaf_spine(1, 2, 1, ranks=1), "reduce-scatter", 1 << 19)
+    once = plan(workload, Options(deadline=0))[0]
+    schedule = replace(once, repeats=repeats, period_ps=int(once.send_end_ps.max()))
+    one, many = (Slice(SliceCutter(it, "v").cut(0)).sends.rows for it in (once, schedule))
+    assert len(many) == edges * len(one)
 
 
 def test_a_slice_from_another_release_is_an_error_and_no_crash():
