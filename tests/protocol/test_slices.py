@@ -115,7 +115,8 @@ def test_one_period_of_a_sum_gives_agents_the_edges_of_all_its_repeats(monkeypat
 
 @pytest.mark.parametrize(("repeats", "edges"), [(4, 4), (512, 1)])
 def test_only_a_sums_tiny_pieces_share_their_edges(repeats, edges):
-    workload = clusters.whole_cluster(clusters.leaf_spine(1, 2, 1, ranks=1), "reduce-scatter", 1 << 19)
+    pair = clusters.leaf_spine(1, 2, 1, ranks=1)
+    workload = clusters.whole_cluster(pair, "reduce-scatter", 1 << 19)
     once = plan(workload, Options(deadline=0))[0]
     schedule = replace(once, repeats=repeats, period_ps=int(once.send_end_ps.max()))
     one, many = (Slice(SliceCutter(it, "v").cut(0)).sends.rows for it in (once, schedule))

@@ -356,13 +356,21 @@ class Traffic:
             return paced.by_flow(np.maximum, by_cell)
 
         needs_s = self._cells["planned"][paced.cells] / (rate := state.rate[link])
-        planned_s, dealt_s = most(needs_s), most(paced.load / rate)
+        planned_s = most(needs_s)
+        # A job's groups are planned together, so it is they together that must fill the links.
+        job = np.unique(self.flows["job"][paced.flows], return_inverse=True)[1]
+        pair = (
+            np.unique(job[owner] * self._link_count + link, return_inverse=True)[1]
+            if job.any()
+            else link
+        )
+        all_s = (most(np.bincount(pair, it)[pair]) for it in (needs_s, paced.load / rate))
         change = self._cells[ALLOWED[0]][paced.cells] / planned_rate.clip(1e-9)
         matters = needs_s * np.maximum(change, 1) > tuning.ROOMY * planned_s[owner]
         spread = most(np.where(matters, change, -inf)) + most(np.where(matters, -change, -inf))
         fits &= spread < tuning.LEAST_CHANGE
         fits &= planned_s < (1 + tuning.LEAST_CHANGE) * span_s
-        fits &= np.minimum(planned_s, dealt_s) > (1 - tuning.LEAST_CHANGE) * span_s
+        fits &= np.minimum(*all_s) > (1 - tuning.LEAST_CHANGE) * span_s
         return fits & (most(state.pace_drain[link]) - drain < tuning.UNEVEN_DRAIN)
 
     def _replace(self, column: str, known: dict[int, bytes], news: dict[int, bytes]) -> None:
