@@ -104,7 +104,7 @@ These ran once each, on 16 hosts that shared one core, and no block was wrong:
 |---|---|---|
 | A host is killed every 10 s | 97% | One failed step in seven kills. It was never chosen again |
 | A fifth of one port's packets are damaged | 105% by TCP, 102% by datagrams | `status` named the port. By datagrams, a fifth of the damaged frames were put down to the host's other port |
-| A host freezes for 26 s in every 34, with no spare | 47% | It was admitted at once the first time, and cost a second silence. A first freeze now brings a wait of half of the limit |
+| A host freezes for 26 s in every 34, with no spare | 47% | It was admitted at once the first time, and cost a second silence. A first freeze now brings a wait of half of the limit. On two cores that kept **78%**, with one failed step |
 
 ## Left to try
 
