@@ -60,4 +60,4 @@ On static routes a job needs 48 hosts for quiet rounds, and has none while deals
 | 3de19ce6 | **1.100**, 1.057, 1.055 | **1.137, 1.214**, 1.056 | 33.9, 29.9, 27.0 | 58.1, 52.3, 49.0 |
 
 Agents use about a tenth less, and the machine still keeps 15 to 17 cores busy. But four of fifteen steps took over 1.09, and none did in 0.6.0.
-That commit has many other changes, so the cause is not known. Quiet rounds are the first suspect: advice that is wrong now lasts up to six times as long. Try the same runs without them.
+That commit has many other changes, so the cause is not known. Quiet rounds are the first suspect: advice that is wrong now lasts up to six times as long. [They were the cause](running-whole-jobs.md#quiet-rounds-on-static-routes).
