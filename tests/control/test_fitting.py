@@ -214,7 +214,10 @@ def test_a_drain_may_not_leave_only_a_route_that_switches_do_not_offer(service, 
 
 
 def test_a_job_gets_more_than_its_share_where_that_would_leave_it_no_schedule(service, monkeypatch):
-    monkeypatch.setattr(reach, "_as_near", lambda *_: True)  # so its claim lacks the relays
+    def left_by(intact, usable):  # so its claim lacks the relays
+        return intact._links[usable[intact._links]]
+
+    monkeypatch.setattr(reach._Intact, "left_by", left_by)
     use(service, monkeypatch, hashed())
     service.submit("neighbour", size=SIZE, hosts=["h4", "h5"])
     for cable in ("l0:s0", "l1:s1"):
