@@ -96,3 +96,31 @@ def test_a_user_moves_a_job_to_spares_from_another_allocation_and_then_grows_it(
         assert scene.each("end large", range(4)) == [expected] * 4
         taken = command(bob, "job", "submit", "train", workload, fails=True)
         assert "does not belong to 'bob'" in taken, "a name is in use between its launches too"
+
+
+def notes_its_steps(rank, name, folder):
+    del os.environ["TIMEWEAVE_LAUNCH"]
+    os.environ.update(TIMEWEAVE_LAUNCH_ID="the id", TIMEWEAVE_DIR=folder)
+
+    def compute(group, state):
+        group.all_reduce(stops := np.zeros(1, int), np.array([rank.has("stop")], int))
+        rank.put(f"{name} stepped")
+        return stops
+
+    def apply(state, stops):
+        state["stops"] += stops
+
+    with suppress(timeweave.JobEnded):
+        state = timeweave.State({"stops": np.zeros(1, int)})
+        timeweave.run(state, compute, apply, until=lambda it: it["stops"][0])
+    rank.put(f"{name} ended")
+
+
+def test_a_spare_that_starts_after_the_end_does_not_run_the_job_by_itself(tmp_path):
+    with star(tmp_path, 3, shaped=False) as scene:
+        ann = grant(StateDir(scene.bed.folder), "ann", tmp_path / "ann")
+        scene.put("stop")
+        scene.launch(notes_its_steps, "job", str(ann.path), hosts=["h[0-1]"], job="train")
+        assert scene.get("job ended") and scene.has("job stepped")
+        scene.launch(notes_its_steps, "spare", str(ann.path), hosts=["h2"], job="slurm-2")
+        assert scene.get("spare ended") and not scene.has("spare stepped")

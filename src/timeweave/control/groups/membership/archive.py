@@ -6,6 +6,7 @@ So does a subgroup that has had a step settled, which must not be settled again.
 
 from __future__ import annotations
 
+import asyncio
 from collections.abc import Callable, Iterable, Mapping
 
 import msgspec
@@ -23,7 +24,7 @@ from timeweave.control.storage.store import (
 )
 from timeweave.errors import Unavailable
 from timeweave.model.membership import Membership
-from timeweave.remote.rendezvous import launch_name, lineage
+from timeweave.remote.rendezvous import RUN, launch_name, lineage
 
 PREFIX = "generations/"
 TRACES_PREFIX = "launches/"
@@ -32,6 +33,7 @@ KEPT_RECORDS = 4096
 FORGET_EVERY = 256  # new groups, starting with the first of a term
 KEPT_BATCHES = 4096  # of traces, so up to a million launches
 MAX_DECODED = 64
+MAX_LISTED_IDS = 1 << 17  # beyond which they are listed anew, without the forgotten ones
 FORGOTTEN = "forgotten"  # in place of a launch's id, so that none of its processes is a member
 
 Traces = dict[int, tuple[int, int]]  # by the hash of a name: its last generation and step
@@ -56,6 +58,8 @@ class Archive:
         # A reform reads its record again and again, and a large one is slow to decode.
         self._decoded: LRUCache[str, tuple[bytes, Record]] = LRUCache(MAX_DECODED)
         self._epoch: str | None = None
+        self._runs: dict[str, set[str]] | None = None  # by launch id, once any has been asked for
+        self._is_listed, self._listing = False, asyncio.Lock()
 
     async def epoch(self) -> str:
         """The store's, which changes only between two terms."""
@@ -67,6 +71,27 @@ class Archive:
         """Oldest first."""
         entries = sorted(await self._store.scan(PREFIX), key=lambda entry: entry.revision)
         return [_decode(entry) for entry in entries if "/" not in entry.key.removeprefix(PREFIX)]
+
+    async def runs_with(self, launch_id: str) -> list[Record]:
+        """The records of the launches under `run` that have this id, or have had it."""
+        async with self._listing:
+            if not self._is_listed:
+                self._runs = {}
+                for entry in await self._store.scan(PREFIX):
+                    if entry.key.endswith(RUN):
+                        self._list(entry.key.removeprefix(PREFIX), _decode(entry))
+                self._is_listed = True
+        groups = sorted((self._runs or {}).get(launch_id, ()))
+        records = [(await self.read(group))[0] for group in groups]
+        return [it for it in records if it and launch_id in (it.launch_id, *it.earlier)]
+
+    def _list(self, group: str, record: Record) -> None:
+        if self._runs is None or not group.endswith(RUN):
+            return
+        for launch_id in record.launch_id, *record.earlier:
+            self._runs.setdefault(launch_id, set()).add(group)
+        if self._is_listed and len(self._runs) > MAX_LISTED_IDS:
+            self._runs, self._is_listed = None, False
 
     async def read(self, group: str) -> tuple[Record | None, int]:
         """Its record, or what is left of it, with the revision."""
@@ -84,6 +109,7 @@ class Archive:
     async def write(self, group: str, record: Record, revision: int) -> bool:
         """False if it is no longer at that revision, or another controller leads."""
         key = PREFIX + group
+        self._list(group, record)
         changes = {key: msgspec.msgpack.encode(record)}
         return await self._store.commit(changes, self._fence | {key: revision})
 

@@ -66,7 +66,6 @@ from timeweave.remote.rendezvous import (
     POLL_S,
     QUOTING,
     RESUME_POLL_S,
-    RUN,
     Abandoned,
     Answer,
     Holding,
@@ -133,8 +132,6 @@ class Rendezvous:
         self._farewells = Farewells(self._archive)
         self._launches: TTLCache[str, Record | None]  # as their subgroups last read them
         self._launches = TTLCache(MAX_MEETINGS, POLL_S, time.monotonic)
-        self._runs: TTLCache[str, asyncio.Future[list[Record]]]  # by their owner's prefix
-        self._runs = TTLCache(MAX_MEETINGS, READ_EVERY_S, time.monotonic)
         self._meetings: dict[str, Meeting] = {}
         self._quota, self._held = Quota(MAX_MEETINGS), 0  # the second counts requests that wait
         self._tasks: set[asyncio.Task[None]] = set()
@@ -192,10 +189,9 @@ class Rendezvous:
         record = (await self._archive.read(group))[0] if group in self._running_now() else None
         return record if record and record.ended is None else None
 
-    async def running_launches(self, prefix: str = "", suffix: str = "") -> list[Record]:
-        """Those whose names begin and end so."""
-        names = (it for it in self._running_now() if it.startswith(prefix) and it.endswith(suffix))
-        records = [(await self._archive.read(it))[0] for it in sorted(names) if "/" not in it]
+    async def running_launches(self) -> list[Record]:
+        names = sorted(self._running_now())
+        records = [(await self._archive.read(it))[0] for it in names if "/" not in it]
         return [it for it in records if it and it.ended is None]
 
     def _running_now(self) -> set[str]:
@@ -209,34 +205,35 @@ class Rendezvous:
         return {host: ranks for host, ranks in spares.items() if host not in drained}
 
     async def _referral(self, join: Join) -> Referral | None:
-        """Where a process belongs that knows a running launch only by its id.
+        """Where a process belongs that knows its launch only by its id.
 
-        It replaces the ranks that it names if it knows the launch's size, and else is a new spare.
+        If it knows a running launch's size, it replaces the ranks that it names. With another size
+        it is a new spare, even if that launch has ended or this leader has yet to hear from it.
         """
         if join.generation >= 0 or join.withdrawn or not is_named_by_id(join):
             return None
-        prefix = "".join(join.group.partition("]")[:2]) * join.group.startswith("[")
-        if prefix not in self._runs:  # one look serves all the ranks of a launch that starts
-            self._runs[prefix] = asyncio.ensure_future(self.running_launches(prefix, RUN))
-        runs = await asyncio.shield(self._runs[prefix])
-        own = (it for it in runs if prefix or not it.membership.group.startswith("["))
-        if not (found := next((it for it in own if it.launch_id == join.launch_id), None)):
+        runs, owner = await self._archive.runs_with(join.launch_id), _owner_of(join.group)
+        own = [it for it in runs if _owner_of(it.membership.group) == owner]
+        # A program's later runs may share the id, and this process has not made the first.
+        own.sort(key=lambda it: (it.membership.group != join.group, it.ended is None))
+        if not own:
             return None
-        job, group, size = found.membership.job, found.membership.group, found.launch_size
+        job, group, size = own[0].membership.job, own[0].membership.group, own[0].launch_size
         if join.launch_size == size:
-            return (
-                None if group == join.group else Referral(job, group, size, join.ranks, join.spares)
-            )
+            if group == join.group or not await self.running_launch(group):
+                return None
+            return Referral(job, group, size, join.ranks, join.spares)
         async with self._attending(group) as meeting:
-            if not (record := meeting.record) or record.launch_id != join.launch_id:
+            if not (record := meeting.record):
                 return None
             first, spares = size + record.spare_ranks, record.spare_ranks + len(join.ranks)
             require(
                 size + spares <= MAX_RANKS, f"a launch has at most {MAX_RANKS} ranks and spares"
             )
-            record = msgspec.structs.replace(record, spare_ranks=spares)
-            if not await self._write(group, meeting, record):  # so that no id is given twice
-                raise Unavailable("the group's record has changed")
+            if record.launch_id == join.launch_id and record.ended is None:
+                record = msgspec.structs.replace(record, spare_ranks=spares)
+                if not await self._write(group, meeting, record):  # so that no id is given twice
+                    raise Unavailable("the group's record has changed")
         return Referral(job, group, size, tuple(range(first, size + spares)), spares)
 
     async def _has_closed(self, record: Record) -> bool:
@@ -848,6 +845,11 @@ def _needs_reading(meeting: Meeting) -> bool:
         for each in meeting.arrivals.values()
         if each.join.generation >= 0
     )
+
+
+def _owner_of(group: str) -> str:
+    """Empty for the administrator."""
+    return group.partition("]")[0] if group.startswith("[") else ""
 
 
 def _is_aside(join: Join) -> bool:
