@@ -9,7 +9,7 @@ names are those of its time. [The manual](../README.md#documentation) describes 
 |---|---|
 | Schedules | [the file](schedule-file.md), [the verifier](verifier.md), [periods](periods.md), [importing topologies](importers.md) |
 | Planning an all-to-all | [the method](all-to-all-planner.md), [relays](relays.md), [varying counts](varying-counts.md), [keeping routes](sticky-routes.md) |
-| Planning the others | [all-gather](gather-method.md), [reduce-scatter's buffers](reduce-scatter-buffers.md), [experts](experts.md), [several groups](groups-together.md), [hundreds of groups](joint-paths.md), [those in the service](joint-service.md), [priced trees and relays](priced-trees.md), [one search for whole jobs](one-search.md), [its repairs, guests and host order](whole-jobs-in-service.md), [sooner repairs, and guests that add](repairs-and-guests.md) |
+| Planning the others | [all-gather](gather-method.md), [reduce-scatter's buffers](reduce-scatter-buffers.md), [experts](experts.md), [several groups](groups-together.md), [hundreds of groups](joint-paths.md), [those in the service](joint-service.md), [priced trees and relays](priced-trees.md), [one search for whole jobs](one-search.md), [its repairs, guests and host order](whole-jobs-in-service.md), [its moves and certificates](cheap-ports-and-sealed-prices.md), [sooner repairs, and guests that add](repairs-and-guests.md) |
 | Planning at the edges | [small messages](small-messages.md), [the cost of frames](frames-in-plans.md), [small jobs](small-jobs.md), [the exact solver](exact-solver.md), [time limits](time-limits.md), [placement](placement.md) |
 | Moving bytes | [the rules in one place](loop-rules.md), [reflexes](reflexes.md), [a link's rate](link-rates.md), [silent peers](silent-peers.md), [the pump](pump.md), [a host's cost](hosts.md), [memory traffic](memory-traffic.md), [trees and relays](trees.md), [hosts outside a job](outside-hosts.md), [the loop on shared links](shared-links.md), [groups at their joint bound](ending-together.md), [TCP and UDP](transport.md), [steering over ECMP](steering.md), [real switches](real-switches.md), [first steps](first-steps.md), [queued calls](queued-calls.md), [the survey](survey.md), [bonds](bonds.md), [packing](packing.md), [large clusters](short-callbacks.md), [suspect links and dead switches](suspects.md), [a link beside its parallels](parallel-links.md), [sending with no route known](fans.md), [long links](long-links.md), [relays at real speed](planned-relays.md), [gathering reports](gathering.md), [a whole job of 2,048 hosts](whole-job.md), [pods with real bytes](real-pods.md), [a training job's mix](training-mix.md), [TCP's tail probes](tail-probes.md), [a slow uplink's healing](healing.md), [priorities](priorities.md), [doubts about one leaf](leaf-doubts.md), [a cut fibre](cut-fibre.md), [the transport of datagrams](datagrams.md), [one window for a rack's senders](lockstep.md), [datagrams' sockets](carrier.md), [turns of the pump's lock](lock-turns.md), [bursts](bursts.md), [rating links by datagrams](rating-datagrams.md), [a step's opening pace](opening-pace.md), [flaps and quiet rounds](flaps-and-quiet.md), [running whole jobs](running-whole-jobs.md) |
 | Agreeing | [the commit](agreement.md), [lost votes](lost-votes.md), [a fault's date](fault-dates.md), [one timer](one-timer.md), [one deadline](one-deadline.md), [the time lost to a dead host](silence.md), [hosts that have stopped](stopped-hosts.md), [false alarms under overload](overload.md), [the direct schedule](direct-schedule.md), [finding the root](finding-the-root.md), [reforming](reform.md), [restarting an agent](restarts.md), [between generations](between-generations.md), [short steps in C](leases.md), [paced steps in C](paced-leases.md), [votes by several ways](several-ways.md), [starting a wide job](wide-starts.md) |
