@@ -39,13 +39,32 @@ These have free processors, so they show only what each costs on the wire. Figur
 
 ## Results
 
-With agents' time charged, on a busy machine, the four cases took 1.75, 2.0, 1.36 and 1.11 times their bounds.
+These are simulated, with `--connect --processor-factor 1`, as summed times over summed bounds. The commit before this work (288d392a^) and b2437785 took turns three times, on a shared Xeon virtual machine.
+The first three cases were tuned to. The older simulator is a little kinder, since it charges nothing for packets.
+
+| Case | Target | Before | After | After, from the fourth step on | Worst step after |
+|---|---|---|---|---|---|
+| `rails-3ms` | 1.35 | 3.76 to 3.94 | 1.71 to 1.91 | 1.71 to 1.95 | 2.1 to 4.7 |
+| `dual-3ms` | 1.35 | 5.26 to 6.12 | 1.77 to 1.99 | 1.40 to 1.43 | 4.4 to 6.4 |
+| `rails-10ms` | 1.12 | 2.15 to 2.20 | 1.33 to 1.35 | 1.23 to 1.25 | 2.1 to 2.4 |
+| `pods-40ms` | 1.12 | 1.34 to 1.41 | 1.09 to 1.10 | 1.10 to 1.11 | 1.36 to 1.42 |
+
+**The roofline** of this design for `rails-3ms` is about 1.65. The wire takes 1.34. The tables of 1,500 rows take 0.4 ms, the go-ahead 0.15 and the commit 0.3, of a bound of 2.9 ms.
+Frames of 1 MiB in place of 480 KiB gave 1.62 for 1.77 in one run, and 2 MiB gave 1.58.
+
+| Other cases, with skewed counts | Before | After |
+|---|---|---|
+| Simulated and charged, 128 hosts of 200 Gb/s, a bound of 19 ms; one run, not tuned to | 2.52 | 1.16 |
+| The same with 48 hosts and 6.6 ms, in healthy steps | 2.3 to 4.8 | 1.3 to 1.4, and up to 2.0 in runs that began wary |
+| Their commit with one of two spines dead; four runs | 10 to 25 ms in one charged run, and [20 to 140](several-ways.md) earlier | 4 to 12 ms uncharged, and 6 to 22 charged |
+| Real bytes, 8 ECMP hosts of 0.8 Gb/s on 4 cores, a bound of 9.6 ms; three runs in turn | 1.44 to 1.70; worst 2.3 to 3.0 | 1.15 to 1.20; worst 1.7 to 2.2 |
+| Calls of 256 KiB that ran in C, on 8 ECMP hosts that share 2 cores; two runs | 77 and 80% | 99% |
 
 ## Wrong guesses, and what went wrong
 
 - **Repeats swamped a root that was in Python.** One step in Python became three, of up to 14 times the bound. Python now drops a datagram that it has just had, and both ignore questions that crossed.
 - **A step in Python caused the next.** It left a timer for 0.25 s later, which took back the step that was then open, which set the timer again. A lease now cancels the looks that would find nothing.
-- **Copies cost more than the losses.** Full queues lose a word now and then, which made 48 hosts send five copies of everything: 1.6 to 1.9 times the bound, against 1.3. It now takes losses at one host in eight.
+- **Copies cost more than the losses.** Full queues lose a word now and then, which made 48 hosts send five copies of everything: 1.6 to 1.9 times the bound, against 1.3. It now takes losses at over one host in eight. A slow step in Python can still set it off for 2 s.
 - **Five ways were two.** A host with one port has a spare way through a relay, which the C cannot take. With half of all ways dead, half of its repeats were lost. It now has twelve ways, which take turns for each host.
 - **Waits that double** left a member asking for a lost release 50 ms late. The first confirmation now starts them again.
 - **The simulator charged its own Python** to the C, 25 us a datagram. It now charges the C's time, and 3 us for each message to or from a socket. It also left out the time that a callback had used before it let a call return.
