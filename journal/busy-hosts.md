@@ -35,7 +35,8 @@ With `silence_s=2`, 32 simulated hosts whose Python took 20 times as long failed
 | Cause | Change | Result on the test's 12 seeds |
 |---|---|---|
 | The root counted silence up to now, though heartbeats lay unread in its queue | Silence does not count for as long as the last message read had waited | A member gave up instead |
-| A member took an answer to an 11 s old ping for stale, though the answer said that the root had only just read it | That wait is no staleness, and allows the root as much more silence, up to 3 s | All pass |
+| A member took an answer to an 11 s old ping for stale, though the answer said that the root had only just read it | That wait is no staleness, and allows the root as much more silence, up to 3 s | All passed, until other changes shifted the run and two failed |
+| A root that was 8 s behind, and falling further, left 5.8 s between two answers | The allowance is all that the root says, within the default limit | All pass |
 
 **An option that lost** is f2057e4f. Members of a wide group allow their root 3 s more when they are late themselves, so a frozen root is noticed that much later. The commit lengthened the limit *to* 3 s instead, and both simulated tests passed.
 But [a real root](overload.md) has had no processor for 4 s, and a root that does not run cannot say that it is behind. That issue stays open.

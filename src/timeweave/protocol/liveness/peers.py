@@ -141,12 +141,12 @@ class Peer:
 
         A way must have time to carry answers, and this agent to hear them. Whatever overloads a
         wide group's members holds up their root far longer, since it answers them all. A root that
-        has said that it is behind answers in bursts.
+        has said that it is behind cannot answer sooner than that.
         """
         way_s = timing.ROUND_TRIPS * (self.gap_s + self.search.trip.round_trip_s)
         most_s = timing.OVERLOAD_S if self._rooted and self._is_crowded else timing.STALL_S
         late_s = max(self._peers.clock.stood_still_s(since_s, most_s), self._peers.unread_s)
-        late_s = max(late_s, min(self._behind_s, timing.OVERLOAD_S))
+        late_s = max(late_s, self._behind_s)
         return min(max(silence_s, way_s) + late_s, SILENCE_S)
 
     def note_relay_left(self, left_s: float) -> None:
