@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from collections import Counter
 from contextlib import contextmanager
+from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pytest
@@ -46,7 +48,7 @@ def new_counts(step):
 def paced_job(is_wide=False, steps=20, shape=new_counts, early_bytes=32 << 20, **options):
     with in_miniature(is_wide, early_bytes):
         workload = under_spines("all-to-all", RANKS)
-        version = Version(plan_fallback(workload)[0], "first")
+        version = Version(replace(plan_fallback(workload)[0], fallback=False), "first")
         network = Network(workload.topology, 1, Controller(version), HashedLeasingHost)
         yield PacketJob(network, steps, shape, **options)
 
@@ -143,6 +145,34 @@ def with_a_new_version():
         job.require(not any(finish(job)) and job.steps[59].version == "second", "it never came")
 
 
+def with_a_label_that_is_lost():
+    """One rank's part outgrows the version. The last host misses the orders that say so."""
+
+    def counts(step):
+        matrix = new_counts(step)
+        matrix[2, 2] += 900_000 * (step == WARM)
+        return matrix
+
+    def drops(_, message, route):
+        if type(message) is not Orders or not message.outgrown or head[route[-1]] != 4:
+            return False
+        lost_s.append(job.network.now)
+        return job.network.now < lost_s[0] + 0.005
+
+    with paced_job(True, WARM + 1, counts) as job:
+        head, lost_s, labels = job.network.topology.head, [], {}
+        job.lingers, job.network.drops = True, drops
+        for client in job.clients:
+            client.held = partial(note_label, labels, client, client.held)
+        assert not any(finish(job)) and lost_s
+        job.require(all(labels.values()), "a host missed the label")
+
+
+def note_label(labels, client, held, step, version, fallback):
+    labels[client] = fallback
+    return held(step, version, fallback)
+
+
 def with_a_mistake():
     with paced_job(True, shape=lambda _: 0) as job:
         misnamed(job)
@@ -164,6 +194,11 @@ PLANTED = {
         in_c("is_plain && !answers && !rest.failed", "is_plain || answers || true", "wire.c"),
         with_a_new_version,
         "it never came",
+    ),
+    "answers for a step before its lease": (
+        in_c("word->asks && word->step < (uint64_t)lease->first", "false", "words.c"),
+        with_a_label_that_is_lost,
+        "label",
     ),
     "ignores a large group's tags": (
         in_c("vote->tag == tag", "vote->tag || tag"),
