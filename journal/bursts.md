@@ -34,7 +34,7 @@ So what counts is how often a byte is read from memory. In core-seconds a GB, as
 | These together | 1.09 | 0.81 |
 
 Gloo and Open MPI take about 0.7 in all. With no Python and no idle moment, an ordinary array would still take 0.96. **So on cores that are all busy it cannot match them,** and a shared one only just can.
-With a spare core for each host the rank's copies overlap the step, and large calls win.
+With spare cores the rank's copies overlap the step, and calls from 64 MiB draw level or win.
 
 | Way round the rank's copies | Verdict |
 |---|---|
@@ -95,6 +95,26 @@ A step that keeps its pace has no overdue frames, and gains nothing.
 All-to-all and all-reduce still miss the target of 1. Gloo's all-reduce works in place, in the cache. Ours is two steps that each commit, and then a copy, since a failure must leave the input whole.
 
 On four hosts and eight cores, an all-to-all took these times Open MPI's, which uses four: with `group.empty`, 1.35 to 1.45 at 4 MiB and 0.96 to 1.03 at 16 MiB; with ordinary arrays, 1.65 and 1.23 to 1.28. A reduce-scatter took 0.4 to 0.6.
+
+## On 32 quiet cores
+
+Another virtual machine (AMD EPYC), three runs each, at commit 963d9623. With eight hosts and ordinary tensors, over Gloo's time:
+
+| Size | All-to-all | All-gather | Reduce-scatter | All-reduce |
+|---|---|---|---|---|
+| 1 MiB | 1.02 to 1.18 | 0.47 to 0.54 | 0.27 to 0.31 | 0.53 to 0.56 |
+| 4 MiB | 1.52 to 1.57 | 0.74 to 0.90 | 0.47 to 0.79 | 1.23 to 1.30 |
+| 16 MiB | 0.89 to 1.57 | 0.59 to 1.01 | 0.46 to 0.47 | 1.06 to 1.29 |
+| 64 MiB | 1.00 to 1.23 | 0.39 to 0.42 | 0.28 to 0.30 | 0.78 to 0.96 |
+| 256 MiB, at 5b9cde07 | 0.89 to 1.02 | 0.30 to 0.35 | 0.25 to 0.28 | 0.75 to 0.78 |
+
+| In turn with 90383f79 | Before | After | Target |
+|---|---|---|---|
+| `one_agent unpaced`, 10 cores: GB/s (core-s a GB) | 3.0, 3.2, 2.8 (1.56 to 1.67) | 3.6, 2.9, 2.8 (1.25 to 1.34) | 12.5 |
+| 16 cores | 2.5, 2.6, 2.2 (1.58 to 1.71) | 2.9, 2.6, 2.6 (1.35 to 1.40) | 25 |
+| `ladder-4`, p50 over the bound | 1.28, 1.37, 1.37 | 1.31, 1.35, 1.35 | 1.08 |
+
+All three are missed by far. The agent keeps only about four cores busy, as do its stand-in peers, and more cores make it slower. I suspect the lock, as for datagrams below, but did not profile that machine, and the peers may be the limit.
 
 ## Datagrams
 
