@@ -103,24 +103,25 @@ def notes_its_steps(rank, name, folder):
     os.environ.update(TIMEWEAVE_LAUNCH_ID="the id", TIMEWEAVE_DIR=folder)
 
     def compute(group, state):
-        group.all_reduce(stops := np.zeros(1, int), np.array([rank.has("stop")], int))
+        group.all_reduce(ranks := np.zeros(1, int), np.ones(1, int))
         rank.put(f"{name} stepped")
-        return stops
+        return ranks
 
-    def apply(state, stops):
-        state["stops"] += stops
+    def apply(state, ranks):
+        state["ranks"] += ranks
 
-    with suppress(timeweave.JobEnded):
-        state = timeweave.State({"stops": np.zeros(1, int)})
-        timeweave.run(state, compute, apply, until=lambda it: it["stops"][0])
-    rank.put(f"{name} ended")
+    try:
+        timeweave.run(timeweave.State({"ranks": np.zeros(1, int)}), compute, apply, steps=1)
+        rank.put(f"{name} ended", "well")
+    except timeweave.InputError as error:
+        rank.put(f"{name} ended", str(error))
 
 
 def test_a_spare_that_starts_after_the_end_does_not_run_the_job_by_itself(tmp_path):
     with star(tmp_path, 3, shaped=False) as scene:
         ann = grant(StateDir(scene.bed.folder), "ann", tmp_path / "ann")
-        scene.put("stop")
         scene.launch(notes_its_steps, "job", str(ann.path), hosts=["h[0-1]"], job="train")
-        assert scene.get("job ended") and scene.has("job stepped")
+        assert scene.get("job ended") == "well" and scene.has("job stepped")
         scene.launch(notes_its_steps, "spare", str(ann.path), hosts=["h2"], job="slurm-2")
-        assert scene.get("spare ended") and not scene.has("spare stepped")
+        assert "has ended, so it takes no spare. A new launch needs" in scene.get("spare ended")
+        assert not scene.has("spare stepped")

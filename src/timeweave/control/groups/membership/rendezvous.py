@@ -208,7 +208,8 @@ class Rendezvous:
         """Where a process belongs that knows its launch only by its id.
 
         If it knows a running launch's size, it replaces the ranks that it names. With another size
-        it is a new spare, even if that launch has ended or this leader has yet to hear from it.
+        it is a new spare, even if this leader has yet to hear from that launch.
+        Raises InputError if the launch has ended: a late spare and a new launch then look alike.
         """
         if join.generation >= 0 or join.withdrawn or not is_named_by_id(join):
             return None
@@ -226,14 +227,18 @@ class Rendezvous:
         async with self._attending(group) as meeting:
             if not (record := meeting.record):
                 return None
+            require(
+                record.launch_id == join.launch_id and record.ended is None,
+                f"the launch with the id {join.launch_id!r} has ended, so it takes no spare. "
+                "A new launch needs a new id (TIMEWEAVE_LAUNCH_ID)",
+            )
             first, spares = size + record.spare_ranks, record.spare_ranks + len(join.ranks)
             require(
                 size + spares <= MAX_RANKS, f"a launch has at most {MAX_RANKS} ranks and spares"
             )
-            if record.launch_id == join.launch_id and record.ended is None:
-                record = msgspec.structs.replace(record, spare_ranks=spares)
-                if not await self._write(group, meeting, record):  # so that no id is given twice
-                    raise Unavailable("the group's record has changed")
+            record = msgspec.structs.replace(record, spare_ranks=spares)
+            if not await self._write(group, meeting, record):  # so that no id is given twice
+                raise Unavailable("the group's record has changed")
         return Referral(job, group, size, tuple(range(first, size + spares)), spares)
 
     async def _has_closed(self, record: Record) -> bool:
