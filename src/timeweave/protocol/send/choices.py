@@ -149,7 +149,8 @@ class Choices:
         ports = self.fabric.table.links_out[self.paths.me]
         if self.paths.sprays:
             return None
-        if not self._reflexes and not (len(ports) > 1 and all(map(slow.get, ports))):
+        is_slow = len(ports) > 1 and all(map(slow.get, ports))
+        if not self._reflexes and not is_slow:
             return None
         dead = frozenset(link for link, left in slow.items() if not left)
         if not self._spares:
@@ -166,6 +167,9 @@ class Choices:
                 paths = list(
                     dict.fromkeys([*routes, *filter(dead.isdisjoint, self._of_peer[peer])])
                 )
+                if is_slow:  # one by each port comes first, even if that leads only to a relay
+                    by_port = {path[0]: path for path in reversed(paths)}
+                    paths = list(dict.fromkeys([*by_port.values(), *paths]))
                 spares[self.nodes[peer]] = -1
                 count = len(paths[: wide.WIDE_ROUTES]) if self.is_wide else SPARES * bool(paths)
                 for place in range(count):
