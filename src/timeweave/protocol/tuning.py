@@ -35,7 +35,7 @@ REFLEX_TURNS = 16  # a sender with fewer frames a step on a link learns too litt
 ACKNOWLEDGEMENTS = 0.005  # the share of a link that they take from the frames that go its way
 HEADROOM = 0.018  # left free on a shallow link that one frame from each sender would overfill
 LEAD_FRAMES = 6  # that leave at once for each link, to keep it busy between frames
-LEAD_SPENT = 0.2  # of that, which a step above its planned speed gives back while it awaits advice
+LEAD_SPENT = 0.25  # of that, which a step above its planned speed gives back while it awaits advice
 LAGGARDS = 0.05  # of a group's hosts, that must catch up with its common time; the others wait
 # A wrong estimate must not fail a step, so no pace is slower than both. Windows still guard links.
 LONGEST_PACE_S, LONGEST_PACE_RATIO = 10.0, 10
@@ -91,7 +91,7 @@ OPENING = 0.15  # of a step: by then the others that began with it have been hea
 PEERS = 3  # a job's steps end together if its longest takes no more than so many times each
 LEAST_LEFT = 0.01  # of a step, which is taken to remain, so that none is left without a part
 # A step's last frames go first, since it ends sooner and the others then have the links sooner.
-CLOSING, CLOSING_ROUNDS, CLOSING_WEIGHT = 0.85, 6, 2
+CLOSING, CLOSING_ROUNDS, CLOSING_WEIGHT = 0.85, 6, 3
 
 # Priorities within a job
 # A step stands still for no longer than the first, and then keeps a pace that would end it in the
