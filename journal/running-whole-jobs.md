@@ -14,11 +14,13 @@ The small jobs are `fabrics.whole_step` on 32 worn hosts: on four rails (a bound
 | A step opened at one over the number of its host's open steps, and kept that speed. A step of 20 ms never gets advice | A dispatch at a fifth of its speed, long after the other four calls had ended | `send/rivals.py` divides again whenever a step opens or its timetable ends | Rails: hashed 1.74-2.09 to 1.37-1.42; static 2.2-2.4 to 1.63, with one step in three at 4 to 6 |
 | Groups with few frames a link had no reflexes, so a lost tail waited for Python or for TCP's timer | Those steps at 4 to 6 | A plan that has only a part of a shallow link has reflexes | Static rails: 1.41-1.68 in ten steps |
 | Each small step had a whole part of a link, however many there were | The job's longest step at 0.05-0.12 of its speed for a quarter of the bound | Together they have as much as the large steps, or what those leave | Pods, the worst step: hashed 1.31 to 1.23, static 1.22 to 1.14. The second row's change was in too |
-| A joint plan never seemed to fit, since each group was judged alone. So all were dealt anew, and the deals rang | The fullest link had 1.12-1.19 of the bound's bytes, with nothing resent | A job's groups are judged together | `siblings-32`, three seeds: 1.08-1.27 to 1.06-1.07 from the third step |
+| A joint plan never seemed to fit, since each group was judged alone. So all were dealt anew, and the deals rang | The fullest link had 1.12-1.19 of the bound's bytes, with nothing resent | A job's groups are judged together | `siblings-32`, two seeds: 1.08-1.27 to 1.06-1.07 from the third step |
 
 The latency in the bound and the simulator's own error were not the cause. Of what is left on the rails, the fullest link's bytes are 1.1 to 1.3 of the bound, and a dispatch first spends 3 ms on its counts and tables.
 
 **The static dragonfly did not gain.** Its later steps took 1.24-1.29 before and take 1.20-1.41, though its first fell from 22 to 1.4. The old rule was slow by accident, and so lost fewer packets.
+
+**Short steps of datagrams may have lost a little.** On one seed, `dual-3ms` has a median of 1.23, and 1.21 with the old division. With frames of 60 KiB, as before they grew with a port's rate, it has 1.12.
 
 ## What lost
 
@@ -55,14 +57,20 @@ Its plan repeats 148 times, so its frames had 8 bytes under headers of 80. With 
 | Try | Histories that ended in time | The first step |
 |---|---|---|
 | Smaller windows on very slow paths | 1 of 5 | 28 s |
-| Small frames wait for half a window and leave together, and breaks behind a queue strike no link | 3 of 6, as without them on that commit | 24-29 s |
+| Small frames wait for half a window and leave together, and breaks behind a queue strike no link (the commit "Try letting small frames leave together") | 3 of 6, as without them on that commit | 24-29 s |
 | Treating a storm of resets as one of damage | 2 of 4 | 22-28 s |
 | **A sum's pieces of under 160 bytes share frames, unless room for them is granted one by one** | 6 of 6 | 6-8 s |
 
-**A job that takes turns with others.** It failed by chance at a thin margin, and so did the four jobs that then begin together. An opening step now gives back 0.2 of its lead and not 0.33, and a closing step has twice its weight and not three times.
-On the test's seed and two others, which also chose those values, the lone steps went from 1.12-1.15 to 1.12-1.13, and the joint ones from 1.08-1.16 to 1.10-1.13.
+**A job that takes turns with others.** It failed by chance at a thin margin, and so did the four jobs that then begin together. An opening step now gives back 0.25 of its lead and not 0.33.
+On the test's seed and two others, which also chose that value, the lone steps went from 1.12-1.15 to 1.12-1.14, and the joint ones from 1.08-1.16 to 1.10-1.13. The margin is still thin.
+A smaller weight for closing steps did as well there, but a short job beside a long one then took 2.22 times its time alone, for a limit of 2.2.
 
 **`siblings-32`** is the last row of the first table. Release 0.6.0 had the same cause, and its steps took 1.09-1.22.
+
+## A host whose ports are all slow
+
+After a change to the planner, one such step took 1.62 times its bound. Its spare paths were the first four shortest routes, so its cable to another host idled while frames waited for the other ports.
+One path by each port now comes first, and it takes 1.53. That cable still idles towards the end, and the earlier plan took 1.12.
 
 ## Quiet rounds on static routes
 
