@@ -44,6 +44,20 @@ Lockstep and the new choice apply only where queues can be measured, which is be
 | The budget of scouts | 48 very slow hosts with a dead spine, summed | 2.5 | 2.15 |
 | A frame may also lead by other groups' targets | the first share of a job of weight 3 (ideal 0.75) | 0.585 | 0.64 |
 
+## Real bytes
+
+Each is one run of commit 87deccdb on a quiet machine of 32 cores, as first step, median and worst. That commit has the table's first seven changes. All bytes were exact.
+The constants were chosen on simulated forms of the first three cases.
+
+| Case | Before | With lockstep | Target |
+|---|---|---|---|
+| `ecmp-degraded-256`, 10 steps | 1.27, 1.33, 2.32 | 1.18, 1.16, 1.23 | 1.10, first 1.25 |
+| `small-pods` | 1.17, 1.21, 1.87 | 1.13, 1.13, 1.55 | 1.09, worst 1.3 |
+| `small-sites` | 4.12, 1.39, 2.27 | 2.15, 1.39, 1.85 | 1.2, worst 1.45 |
+| 48 hosts while a spine is dead, of their healthy goodput | 60% to 73% | 90%, against only six healthy steps | 80% |
+
+The 256 hosts dropped 6 packets a step, and not 4,100, and an agent held 109 MB, not 155. The worst step of `small-pods` is the one in which a spine heals, which led to the probes.
+
 ## Wrong guesses
 
 - **Stronger steering would balance better.** Three scouts a frame, or a race between two, swung further: 1.15 to 1.21 in the model, against 1.08 with two and weak odds. Fresher echoes, by a way back with no queue, did not help either.
@@ -57,7 +71,7 @@ Lockstep and the new choice apply only where queues can be measured, which is be
 
 - **Frames of one datagram** on very slow links gained 0.03 on pods, and lost 0.13 on 256 hosts.
 - **A link's rate from the spacing of a burst's packets.** Unlike a queue it does not pass, so it could be remembered without swings.
-- **The first step of sums on long links** takes 2 to 3 times the bound. It runs on a fallback, with a patience that has not yet learned the queues.
+- **The first step of sums on long links** takes 2 to 3 times the bound. It took 1.5 to 2.1 before sums' overdue pieces went again at once. It runs on a fallback, with a patience that has not yet learned the queues.
 - **A share beside TCP** is still about 0.3. An even share needs a rule that tells a foreign queue from the job's own.
 - **Two sites 20 ms apart** take 1.70: 0.16 each for the go-ahead and the commit, 0.16 for one round of resends at the end, and 0.15 for a pace and a window that are too low.
 - **Where switches ignore ports,** the shares of neighbours swing from step to step beside a slow uplink. Half the gain, or four times the memory, did not calm them.
