@@ -83,10 +83,10 @@ def test_a_step_of_the_wall_clock_misdates_no_datagram(tmp_path, monkeypatch, st
     stepped = ctypes.CDLL(str(tmp_path / "stepped.so"))
     monkeypatch.setattr("timeweave.agent.packets.native", stepped)
     packets = Packets(own := bound())
-    for ahead_s in (0, step_s):
+    for ahead_s in (step_s, 0, step_s):
         began_s = time.monotonic()
         packets.send([pack_lane("0.0.0.0", *own.getsockname())], b"vote")
         ctypes.c_int.in_dll(stepped, "step_s").value = ahead_s
         ((_, arrived_s),) = read(packets)
+        assert arrived_s >= began_s
     close(packets)
-    assert arrived_s >= began_s

@@ -107,7 +107,7 @@ def check_moved_in_flight():
     for make, change in product((torch.empty, empty), changes):
         for call, out, data, expected in in_flight(make):
             data.copy_(shard(rank))
-            time.sleep(0.02 * bool(rank))
+            time.sleep(0.2 * rank if make is empty and change is free_input else 0.02 * bool(rank))
             work = call(out, data)
             change(out, data)
             others = [make(n * LENGTH).fill_(-1) for n in (1, size)]
