@@ -394,7 +394,9 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
                 )
                 if own[0] == "varying" and versions[0] in planned:
                     mean = fmean(each.called.size for each in step.calls.values())
-                    lent = lent or mean > OUTGROWN * planned[versions[0]]
+                    # The direct schedule has the size at which calls cease to be short.
+                    times = 1 if short[versions[0]] else OUTGROWN
+                    lent = lent or mean > times * planned[versions[0]]
                     most = max(SIZE_SLACK * planned[versions[0]], 2 * longest_short)
                     if crosses_links and not says and mean > most:
                         yield f"{call}: ran {mean:.0f} B a rank on {versions[0]}, as no fallback"

@@ -197,6 +197,16 @@ def outgrown(size):
     )
 
 
+def outgrown_direct(size):
+    """The same, on a direct schedule for 64 bytes."""
+    return together(
+        outgrown(size),
+        add(record.Fetched("w", "verified", 64, short_bytes=256, at=9)),
+        change("labels", fallbacks={"v": False, "w": False}),
+        *(change(f"swap end {r}", versions=("w",)) for r in ALL),
+    )
+
+
 def unlabelled(size, short_bytes):
     """The same, with no label, and each rank has that much."""
     return together(
@@ -302,6 +312,7 @@ DOCTORED = [
     ("messages_exact", messages(5, unsent=[5])),
     ("fallbacks_labelled", NEWER),
     ("fallbacks_labelled", outgrown(96)),
+    ("fallbacks_labelled", outgrown_direct(192)),
     ("fallbacks_labelled", unlabelled(129, short_bytes=64)),
     ("fallbacks_labelled", on_direct(short_bytes=8, took_s=0.9)),
     ("fallbacks_labelled", on_direct(short_bytes=7, took_s=1.1)),
@@ -434,6 +445,7 @@ DOCTORED = [
         together(NEWER, delay(5, 5)),
         on_direct(short_bytes=8, took_s=1.1),
         outgrown(99),
+        outgrown_direct(195),
         on_old_plan("pair", SURVIVORS, 3, fallback=True),
         together(frozen_with_limit(2), delay(7, 2)),
         together(delay(9, 11), agent_stopped("h1", 5)),
