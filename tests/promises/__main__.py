@@ -80,6 +80,7 @@ def main() -> None:
 @click.option("--sick", is_flag=True, help="With --spare, hosts stay slow until ranks move.")
 @click.option("--packing", is_flag=True, help="Larger calls, of floats that pack among noise.")
 @click.option("--short", is_flag=True, help="Only short calls, which block. Best on 4 hosts.")
+@click.option("--paced", is_flag=True, help="With --short, calls are just too long to be short.")
 @click.option(
     "--silence-s",
     type=click.FloatRange(0.25, record.SILENCE_S),

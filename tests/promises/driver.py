@@ -78,6 +78,7 @@ class Settings:
     full_hosts: int = 0  # so many have eight ranks
     packing: bool = False
     short: bool = False
+    paced: bool = False
     spare: bool = False
     sick: bool = False
     silence_s: float = record.SILENCE_S
@@ -365,6 +366,7 @@ class Driver:
                 "SHARDED": "1" * job.spares,
                 "PACKING": "1" * self._settings.packing,
                 "SHORT": "1" * self._settings.short,
+                "PACED": "1" * self._settings.paced,
                 **({"TIMEWEAVE_SILENCE_S": str(silence_s)} if silence_s < record.SILENCE_S else {}),
                 **(
                     {"TIMEWEAVE_TIMEOUT_S": str(timeout_s)} if timeout_s != record.TIMEOUT_S else {}

@@ -13,10 +13,10 @@ import numpy as np
 import timeweave
 from tests.promises import record
 from tests.promises.rank import Rank, _accepts_a_call, _fingerprint, _hash
-from tests.promises.workload import PACKS
+from tests.promises.workload import PACKS, SHORT
 from timeweave.model.experts import Experts
 
-EXPERTS = Experts(48, 6, 64 if PACKS else 16, 2048, skew=0.6)
+EXPERTS = Experts(48, 6, 64 if PACKS else 16, 128 if SHORT else 2048, skew=0.6)
 WIDTH = EXPERTS.token_bytes // 2
 ROUTINGS = 6  # they come again, so that sums of the same terms can be compared
 IN_FLIGHT = int(os.environ.get("IN_FLIGHT", 0))  # calls at once; with 0, each is a blocking one
@@ -52,7 +52,7 @@ class ExpertRank(Rank):
             for ends in zip(*trips, strict=True):
                 if errors := [error for end in ends if (error := end())]:
                     raise errors[0]
-            time.sleep(self._random.uniform(0, 0.05))
+            time.sleep(self.pause_s(int(shared.integers(1 << 62)) if SHORT else 0))
             yield
 
     def _there_and_back(self, group: timeweave.Group, routing: int) -> Iterator[Callable]:

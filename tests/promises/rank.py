@@ -226,7 +226,7 @@ class Rank:
         self._fly(group, orders)
         errors = [flight.error for flight in self._flights if flight.error]
         if not errors and not orders[0].head:
-            time.sleep(self._pause_s(orders[0]))
+            time.sleep(self.pause_s(orders[0].seed))
         if any(flight.hashes() != flight.ended_as for flight in self._flights):
             self.note(record.Overwritten)
         self._before = self._hashes()
@@ -234,11 +234,11 @@ class Rank:
             raise errors[0]
         return self._flights
 
-    def _pause_s(self, order: Order) -> float:
+    def pause_s(self, shared_seed: int) -> float:
         if self._sick_file.exists():
             return SICK_PAUSE_S
         if workload.SHORT:
-            return 0.15 * (order.seed % SHORT_CALLS_A_PAUSE == 0)
+            return 0.15 * (shared_seed % SHORT_CALLS_A_PAUSE == 0)
         return self._random.uniform(0, 0.05)
 
     def _until_in(self, join: Callable):

@@ -16,6 +16,7 @@ PACKS = bool(os.environ.get("PACKING"))
 SHORT = bool(os.environ.get("SHORT"))  # a few shapes, one call at a time, so that agents lease
 BLOCK_BYTES = 8 * (8209 if PACKS else 2039)  # short calls are never packed
 BRIEF_BLOCK_BYTES = 8 * 61  # its frames are small enough to share packets, and its steps to overlap
+REPEATED_BLOCK_BYTES = 8 * 16411 if os.environ.get("PACED") else BRIEF_BLOCK_BYTES  # if SHORT
 LONG_BLOCK_BYTES = int(os.environ.get("LONG_BLOCK_BYTES") or 0)  # of calls that take seconds
 HEAVY_BYTES = 2_400_007  # enough to be copied on several threads
 KINDS = get_args(record.Kind)
@@ -113,10 +114,10 @@ def _drawn(key: list[int], indexes: Iterator[int]) -> Iterator[list[Order]]:
             yield [order(kind, LONG_BLOCK_BYTES)]
             yield several(3, BLOCK_BYTES)
     if SHORT:
-        yield [order(kind, BRIEF_BLOCK_BYTES) for kind in opening]
+        yield [order(kind, REPEATED_BLOCK_BYTES) for kind in opening]
         while True:
             kind = KINDS[shared.integers(len(KINDS))]
-            yield [order(kind, BRIEF_BLOCK_BYTES) for _ in range(SHORT_REPEATS)]
+            yield [order(kind, REPEATED_BLOCK_BYTES) for _ in range(SHORT_REPEATS)]
     if shared.random() < 1 / 3:
         yield [order(kind, BRIEF_BLOCK_BYTES) for kind in opening]
         while True:
