@@ -31,7 +31,7 @@ def healthy_share(seed):
     faults, shares = switches.slow_uplink(TOPOLOGY, STRUCK), []
     scene = Scene(job, STRUCK + 7, faults, slowdown=1000, gap_s=0.05, ignores_ports=True, seed=seed)
     assert simulate(scene, lambda s, it: shares.append(s.time_s / least_blind_s(it.network))).ok
-    require(median(shares[-3:]) < 0.9, f"seed {seed} was too slow beside the slow uplink")
+    assert median(shares[-3:]) < 0.9, f"seed {seed} was too slow beside the slow uplink"
     return median(shares[STRUCK - 3 : STRUCK])
 
 
