@@ -7,16 +7,24 @@ from contextlib import suppress
 
 import numpy as np
 import pytest
+from click.testing import CliRunner
 
 import timeweave
 from tests.control.granting import command, grant
 from tests.recovery.scene import star
 from tests.waiting import eventually
+from timeweave.cli import main
 from timeweave.remote.statedir import StateDir
 
 pytestmark = pytest.mark.cluster
 
 WORDS = 6 << 12  # that each rank sends
+
+
+def answer(user, *words):
+    result = CliRunner().invoke(main, [*map(str, words), "--json", "--dir", user.path])
+    assert not result.exit_code, result.output
+    return json.loads(result.stdout)
 
 
 def counts_ranks(rank, name, folder, environment):
@@ -73,7 +81,7 @@ def test_a_user_moves_a_job_to_spares_from_another_allocation_and_then_grows_it(
         launch("small", ann, "h3", "slurm-2")
         launch("small", ann, "h4", "slurm-3")
         eventually(lambda: "h[3-4]" in command(ann, "launches"))
-        ordered = json.loads(command(ann, "job", "move", "train", "h[0-1]", "--no-wait", "--json"))
+        ordered = answer(ann, "job", "move", "train", "h[0-1]", "--no-wait")
         assert [it["host"] for it in ordered] == ["h0", "h1"]
         scene.fault("kill-controller", controller="leader")
         eventually(lambda: sorted(scene.get("hosts of small")) == ["h2", "h3", "h4"], 90)
@@ -84,7 +92,8 @@ def test_a_user_moves_a_job_to_spares_from_another_allocation_and_then_grows_it(
         (workload := tmp_path / "workload").mkdir()
         keys = {"collective": "all-to-all", "size": 8 * WORDS, "hosts": ["h1", "h2", "h3", "h4"]}
         (workload / "workload.json").write_text(json.dumps(keys))
-        ready = json.loads(command(ann, "job", "submit", "train-4", workload, "--json"))
+        ready = answer(ann, "job", "submit", "train-4", workload)
+        assert not ready.get("silent_hosts"), "a host that a job has left is not lost"
         scene.put("stop small")
         ends = scene.each("end small", range(3))
         step = ends[0][0]
@@ -92,8 +101,11 @@ def test_a_user_moves_a_job_to_spares_from_another_allocation_and_then_grows_it(
         scene.put("checkpoint", [step, 3 * step])
         scene.put("stop large")
         launch("large", ann, "h[1-4]", "train-4")
-        expected = [step + 1, 3 * step + 4, 0, [[ready["version"], False]]]
-        assert scene.each("end large", range(4)) == [expected] * 4
+        ends = scene.each("end large", range(4))
+        ((version, _),) = ends[0][3]
+        assert ends == [[step + 1, 3 * step + 4, 0, [[version, False]]]] * 4
+        later = answer(ann, "job", "show", "train-4")  # its share grew as the others ended
+        assert version in (ready["version"], later["version"], *later.get("history", ()))
         taken = command(bob, "job", "submit", "train", workload, fails=True)
         assert "does not belong to 'bob'" in taken, "a name is in use between its launches too"
 

@@ -16,14 +16,16 @@ from timeweave.remote.credentials import foreign
 from timeweave.remote.health import MoveRequest, Moving
 from timeweave.remote.rendezvous import POLL_S, is_of_workers
 
-HEARING_S = 1.5 * POLL_S  # in which a new leader hears of every spare
+HEARING_S = 1.5 * POLL_S  # in which every spare asks again
 LOOK_S = 0.1
 
 
 async def order(leader: Leader, job: str, asked: MoveRequest, user: str, change: Change) -> Moving:
     """`user` is empty for the administrator."""
-    hosts, due_s = list(dict.fromkeys(asked.hosts)), time.monotonic() + HEARING_S
+    hosts = list(dict.fromkeys(asked.hosts))
     require(hosts, "name at least one host to move from")
+    await asyncio.sleep(max(leader.rendezvous.heard_all_s - time.monotonic(), 0))  # if it is new
+    due_s = time.monotonic() + HEARING_S
     while True:
         record = await _launch_on(leader, job, hosts, asked.launch_id, user)
         spares = leader.rendezvous.room_of(record.membership.group)

@@ -273,7 +273,11 @@ class Groups:
     def _note_generation(self, membership: Membership) -> None:
         """Its first plan must not count on the hosts that the last one lost."""
         key, hosts = (membership.job, membership.group), {m.host for m in membership.members}
-        if lost := self._hosts.get(key, hosts) - hosts:
+        lost = self._hosts.get(key, hosts) - hosts
+        if known := self._catalog.moves.get(membership.group):  # a host that it has left is well
+            new = hosts - self._hosts.get(key, hosts)
+            lost -= {it.host for it in known.moves if it.to in new}
+        if lost:
             self._cluster.note_lost(lost, GRACE_S)
         self._hosts[key] = hosts
 

@@ -128,7 +128,7 @@ class Rendezvous:
         self.standstills = Standstills()
         self._attendance = Attendance(self._sightings, self.deaths, running)
         self._archive = Archive(store, running, fence or {})
-        self._listings, self._heard_all_s = history.Listings(), time.monotonic() + HEARING_S
+        self._listings, self.heard_all_s = history.Listings(), time.monotonic() + HEARING_S
         self._farewells = Farewells(self._archive)
         self._launches: TTLCache[str, Record | None]  # as their subgroups last read them
         self._launches = TTLCache(MAX_MEETINGS, POLL_S, time.monotonic)
@@ -697,7 +697,7 @@ class Rendezvous:
         is_whole = ranks_of(members) == ranks_of(record.membership.members)
         # Under `run`, ranks whose generation has failed may all have been replaced.
         is_whole &= not any(join.admit and not join.resuming for join in members)
-        if time.monotonic() < self._heard_all_s and not is_whole:
+        if time.monotonic() < self.heard_all_s and not is_whole:
             return Wait("the controllers have just started, and are hearing the hosts")
         return history.objection(record, whole, joins, self._listings)
 
