@@ -49,6 +49,8 @@ The first three cases were tuned to. The older simulator is a little kinder, sin
 | `rails-10ms` | 1.12 | 2.15 to 2.20 | 1.33 to 1.35 | 1.23 to 1.25 | 2.1 to 2.4 |
 | `pods-40ms` | 1.12 | 1.34 to 1.41 | 1.09 to 1.10 | 1.10 to 1.11 | 1.36 to 1.42 |
 
+On a second machine (AMD EPYC) at 55bc3db5, three runs in turn gave 1.77 to 1.85, 1.98 to 2.37, 1.31 to 1.39 and 1.10. The later commits hold other changes too.
+
 **The roofline** of this design for `rails-3ms` is about 1.65. The wire takes 1.34. The tables of 1,500 rows take 0.4 ms, the go-ahead 0.15 and the commit 0.3, of a bound of 2.9 ms.
 Frames of 1 MiB in place of 480 KiB gave 1.62 for 1.77 in one run, and 2 MiB gave 1.58.
 
@@ -58,6 +60,7 @@ Frames of 1 MiB in place of 480 KiB gave 1.62 for 1.77 in one run, and 2 MiB gav
 | The same with 48 hosts and 6.6 ms, in healthy steps | 2.3 to 4.8 | 1.3 to 1.4, and up to 2.0 in runs that began wary |
 | Their commit with one of two spines dead; four runs | 10 to 25 ms in one charged run, and [20 to 140](several-ways.md) earlier | 4 to 12 ms uncharged, and 6 to 22 charged |
 | Real bytes, 8 ECMP hosts of 0.8 Gb/s on 4 cores, a bound of 9.6 ms; three runs in turn | 1.44 to 1.70; worst 2.3 to 3.0 | 1.15 to 1.20; worst 1.7 to 2.2 |
+| Real bytes, 24 hosts on 28 cores, a bound of 21 ms; three runs in turn, while other tenants took much processor time. They show no clear gain | 1.65, 3.08 and 2.91; worst 7.0 | 1.94, 2.87 and 1.93; worst 7.7 |
 | Calls of 256 KiB that ran in C, on 8 ECMP hosts that share 2 cores; two runs | 77 and 80% | 99% |
 
 ## Wrong guesses, and what went wrong
