@@ -22,6 +22,20 @@ The latency in the bound and the simulator's own error were not the cause. Of wh
 
 **Short steps of datagrams may have lost a little.** On one seed, `dual-3ms` has a median of 1.23, and 1.21 with the old division. With frames of 60 KiB, as before they grew with a port's rate, it has 1.12.
 
+## On 128 hosts
+
+These have the shapes of `rails-step` and `dragonfly-step`, and were not tuned to. Each cell is a first step and then four more, from one run. The new commit also has others' changes.
+
+| Job | 90383f79 | a02eeed8 | The fullest link's bytes now, over the bound's |
+|---|---|---|---|
+| Rails, hashed | 58; 2.16-2.18 | 1.54; 1.39-1.49 | 1.12-1.19 |
+| Rails, static | 64; 2.23-2.29 | 1.59; 1.57-1.67 | 1.30-1.34 |
+| Dragonfly, hashed | 19; 1.29-1.48 | 1.67; **1.44-1.63** | 1.22-1.29 |
+| Dragonfly, static | 7.2; 1.54-1.75 | 1.72; 1.52-1.75 | 1.19-1.28 |
+
+**The hashed dragonfly's later steps got slower.** With the old division they take 1.34-1.58, and with frames of 60 KiB 1.33-1.44 in three steps. So both changes cost it something.
+Its trunks are filled by other hosts' groups, which a host does not see, so datagrams open too fast there.
+
 ## What lost
 
 | Try | Result |
