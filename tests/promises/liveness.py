@@ -181,8 +181,9 @@ def messages_end_in_time(history: History) -> Iterator[str]:
     for event in history.events:
         if isinstance(event, record.Sent):
             route = event.group, event.generation, event.rank, event.to
-            sent[*route, event.label].append(max(event.at, ahead_at.get(route, -inf)))
-            ahead_at[route], began_at[event.pid] = ended_at.get(event.digest, -inf), event.at
+            sent[*route, event.label].append(free_at := max(event.at, ahead_at.get(route, -inf)))
+            # A send whose outcome is unknown notes no end, but it cannot end before it could leave.
+            ahead_at[route], began_at[event.pid] = ended_at.get(event.digest, free_at), event.at
         elif isinstance(event, record.Received):
             starts = sent[event.group, event.generation, event.source, event.rank, event.label]
             start = max(starts.popleft(), began_at.get(event.pid, -inf)) if starts else event.at

@@ -488,6 +488,15 @@ def test_a_false_label_is_caught_under_run_too(doctor):
     assert list(safety.fallbacks_labelled(history))
 
 
+@pytest.mark.parametrize(("first_ended_at", "is_late"), [(0.5, True), (2, False)])
+def test_a_message_waits_for_those_ahead_though_one_has_no_known_end(first_ended_at, is_late):
+    sender, receiver = ({"group": "g", "rank": r, "host": f"h{r}", "pid": r} for r in (0, 1))
+    events = [record.Launched("g", 2, at=0), record.Delivered(0, at=first_ended_at, **sender)]
+    events += (record.Sent(0, 1, tag, tag, at=tag / 100, **sender) for tag in range(3))
+    events.append(record.Received(0, 0, 2, None, at=31, **receiver))
+    assert any(liveness.messages_end_in_time(History(events))) == is_late
+
+
 def test_every_check_has_a_doctored_record():
     checks = {check.__name__ for check in safety.CHECKS + liveness.CHECKS}
     assert checks == {promise for promise, _ in DOCTORED}
