@@ -33,3 +33,9 @@ It tells a spare from a replacement by the size that the process names. That is 
 - A way to say that all of an allocation's ranks are spares.
 - Cancel an order, and name the spare that is to be used.
 - Move many hosts in one reform, where the state's copies allow it.
+
+## A spare that comes before its launch
+
+A process with an id that nobody has used is a new launch, so a spare that is added too early runs the program by itself. The job's own ranks then became its spares, in silence.
+An addition must now have fewer ranks than the launch, so those ranks raise an error instead. The early spare still runs alone, because the controllers guess what an id means.
+The design left is to require that fact: `launches` would print an id in a form that can only join, and only that form would add a spare of another size.

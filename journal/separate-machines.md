@@ -236,3 +236,5 @@ A host now has one budget for all of its scouts. Our first guess was the layout 
 Over 64 hosts a commit is now an all-gather on the tree.
 
 Healthy ports were reported dead or slow for a moment in most runs, up to 14 at a time.
+
+**The next question.** The budget that was kept is more generous than the trial's ([lockstep](lockstep.md)), and one machine cannot lose packets as those tunnels did. Does it, too, carry 1,024 agents on the same sixteen machines?

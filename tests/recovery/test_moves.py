@@ -110,13 +110,15 @@ def test_a_user_moves_a_job_to_spares_from_another_allocation_and_then_grows_it(
         assert "does not belong to 'bob'" in taken, "a name is in use between its launches too"
 
 
-def notes_its_steps(rank, name, folder):
+def notes_its_steps(rank, name, folder, waits=False):
     del os.environ["TIMEWEAVE_LAUNCH"]
     os.environ.update(TIMEWEAVE_LAUNCH_ID="the id", TIMEWEAVE_DIR=folder)
 
     def compute(group, state):
         group.all_reduce(ranks := np.zeros(1, int), np.ones(1, int))
         rank.put(f"{name} stepped")
+        if waits:
+            eventually(lambda: rank.has("stop"), 120)
         return ranks
 
     def apply(state, ranks):
@@ -137,3 +139,14 @@ def test_a_spare_that_starts_after_the_end_does_not_run_the_job_by_itself(tmp_pa
         scene.launch(notes_its_steps, "spare", str(ann.path), hosts=["h2"], job="slurm-2")
         assert "has ended, so it takes no spare. A new launch needs" in scene.get("spare ended")
         assert not scene.has("spare stepped")
+
+
+def test_a_job_does_not_become_the_spares_of_a_spare_that_started_first(tmp_path):
+    with star(tmp_path, 3, shaped=False) as scene:
+        ann = grant(StateDir(scene.bed.folder), "ann", tmp_path / "ann")
+        scene.launch(notes_its_steps, "spare", str(ann.path), True, hosts=["h2"], job="slurm-2")
+        eventually(lambda: scene.has("spare stepped"), 90)
+        scene.launch(notes_its_steps, "job", str(ann.path), hosts=["h[0-1]"], job="train")
+        assert "these 2 cannot be its spares" in scene.get("job ended")
+        scene.put("stop")
+        assert scene.get("spare ended") == "well"

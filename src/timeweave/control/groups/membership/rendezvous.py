@@ -207,9 +207,10 @@ class Rendezvous:
     async def _referral(self, join: Join) -> Referral | None:
         """Where a process belongs that knows its launch only by its id.
 
-        If it knows a running launch's size, it replaces the ranks that it names. With another size
+        If it knows a running launch's size, it replaces the ranks that it names. With a smaller one
         it is a new spare, even if this leader has yet to hear from that launch.
         Raises InputError if the launch has ended: a late spare and a new launch then look alike.
+        So it does for a larger size, which may be the job's own, after a spare that came too early.
         """
         if join.generation >= 0 or join.withdrawn or not is_named_by_id(join):
             return None
@@ -231,6 +232,12 @@ class Rendezvous:
                 record.launch_id == join.launch_id and record.ended is None,
                 f"the launch with the id {join.launch_id!r} has ended, so it takes no spare. "
                 "A new launch needs a new id (TIMEWEAVE_LAUNCH_ID)",
+            )
+            require(
+                join.launch_size < size,
+                f"a launch of {size} rank(s) has the id {join.launch_id!r}, so these "
+                f"{join.launch_size} cannot be its spares. If it is a spare that was started "
+                "too early, end it, and launch the job with a new id (TIMEWEAVE_LAUNCH_ID)",
             )
             first, spares = size + record.spare_ranks, record.spare_ranks + len(join.ranks)
             require(
