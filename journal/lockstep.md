@@ -58,6 +58,13 @@ The constants were chosen on simulated forms of the first three cases.
 
 The 256 hosts dropped 6 packets a step, and not 4,100, and an agent held 109 MB, not 155. The worst step of `small-pods` is the one in which a spine heals, which led to the probes.
 
+The finished design then ran once after 0.6.0 on each of two cases, with 8 steps and no time to learn routes. No constant was chosen on the cut uplink.
+
+| 256 hosts | 0.6.0 | Commit fded58a1 |
+|---|---|---|
+| An uplink falls to a quarter | 3.05, 1.63, 5.12, but others took much of the machine. Its published figures are 2.08, 1.21, 1.30 | 1.13, 1.14, 1.22 |
+| An uplink is cut | 1.85, 1.15, 1.22 | 1.12, 1.12, 1.16 |
+
 ## Wrong guesses
 
 - **Stronger steering would balance better.** Three scouts a frame, or a race between two, swung further: 1.15 to 1.21 in the model, against 1.08 with two and weak odds. Fresher echoes, by a way back with no queue, did not help either.
