@@ -203,7 +203,7 @@ def harmless_faults_cost_only_time(history: History) -> Iterator[str]:
 def commits_end_in_time(history: History) -> Iterator[str]:
     """Between two computes a program sees no calls, so the report and going on are timed as one.
 
-    The clock restarts as in `go_on_times`.
+    The clock restarts as in `go_on_times`. A process whose ranks have moved waits as a spare.
     """
     since: dict[tuple, record.Computed] = {}
     for event in history.all(record.RankEvent):
@@ -211,7 +211,11 @@ def commits_end_in_time(history: History) -> Iterator[str]:
         if isinstance(event, record.Computed):
             since[process] = event
         elif isinstance(event, record.Began | record.Finished) and process in since:
-            start = since.pop(process).at
+            start = (last := since.pop(process)).at
+            own = history.generations.get((event.group, last.generation))
+            later = own and history.following(own)
+            if later and later.joins[0].at < event.at and event.rank in history.moved(own, later):
+                continue
             outages = [each for each in history.outages if each.overlaps(start, event.at)]
             if any(event.host in each.victims for each in outages):
                 continue

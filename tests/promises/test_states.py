@@ -162,5 +162,18 @@ def test_only_a_slow_host_may_give_way_and_only_to_a_spare():
     assert moving(slow, hosts=["h0"], members=[0]) == [True, True]
 
 
+@pytest.mark.parametrize(("rank", "back_at", "is_late"), [(1, 90, 0), (0, 90, 1), (1, 49, 1)])
+def test_only_a_process_that_has_given_way_may_wait_long_for_its_next_step(rank, back_at, is_late):
+    slow = record.Injected(1, {"kind": "slow-host", "host": "h1", "factor": 0.5}, [], at=1)
+    events = [record.Launched("g", 2, spares=1, at=0), slow, record.Undone(1, at=60)]
+    events.append(record.Joined(0, [0, 1], ["h0", "h1"], **who(0, 0.5)))
+    events.append(record.Joined(1, [0, 3], ["h0", "h3"], **who(0, 50)))
+    events += (
+        record.Computed(0, 0, 0, **who(rank, 2)),
+        record.Began(0, seen(1), **who(rank, back_at)),
+    )
+    assert any(states.commits_end_in_time(History(events))) == is_late
+
+
 def test_every_check_has_a_doctored_record():
     assert {check.__name__ for check in states.CHECKS} == {promise for promise, _ in DOCTORED}
