@@ -83,3 +83,15 @@ The finished design then ran once after 0.6.0 on each of two cases, with 8 steps
 - **Two sites 20 ms apart** take 1.70: 0.16 each for the go-ahead and the commit, 0.16 for one round of resends at the end, and 0.15 for a pace and a window that are too low.
 - **Where switches ignore ports,** the shares of neighbours swing from step to step beside a slow uplink. Half the gain, or four times the memory, did not calm them.
 - **Ratings within a bundle** are noisy: on some seeds a slow link was cleared early or late, or never told from its sibling.
+
+## Short steps afterwards
+
+Simulated with `--connect` and free processors, on seeds 2 and 3, once this and the other changes beside it had been made:
+
+| Case | Summed | Worst | Summed before |
+|---|---|---|---|
+| `rails-3ms` | 1.50, 1.32 | 2.28, 1.42 | 1.50, 1.38 |
+| `dual-3ms` | **1.26, 1.29** | **1.96, 2.13** | 1.10, 1.12 |
+| `pods-40ms` | 1.09, 1.09 | 1.31, 1.30 | 1.07, 1.08 |
+
+Most of the loss on `dual-3ms` comes from larger frames: with frames of 60 KiB its median on seed 2 is 1.12, and not 1.23. Those frames were kept for what they gain [once processor time is charged](paced-leases.md).
