@@ -2,7 +2,7 @@
 
 A model that wrote none of the product's code made these records on real processes, with new seeds. The causes given here are model-labelled. No seed was run again.
 
-**No record has a wrong byte, a call that passed its deadline, or a needless failure.** The 22 main runs met 574 faults, and 481,793 calls returned.
+**No record has a wrong byte, a call that passed its deadline, or a needless failure.** The 23 main runs met 590 faults, and 493,527 calls returned.
 Five violations are the product's, in two episodes with a port at under 1%. Three times the survivors took 10 to 15 s to go on, which is a known issue, and two errors did not name the slow host.
 None of these is mended. The other violations came from the checker.
 
@@ -33,6 +33,7 @@ The command is `python -m tests.promises run OUT --seed SEED`, with these option
 | 322 | 4eb3433f | `--hosts 8 --slowdown 4000 --brief-s 14 --faults 20 --limit-s 130 --long-s 2 --torch --ecmp --skip 3` | 6 | 3,935 | 12.6 s; 29.1 s | 4 |
 | 323 | 4eb3433f | `--hosts 8 --slowdown 4000 --brief-s 14 --faults 20 --limit-s 130 --long-s 2 --experts --ecmp --skip 11` | 10 | 2,161 | 11.4 s; 20.8 s | 0 |
 | 324 | 4eb3433f | `--hosts 8 --ecmp --restarts --experts --in-flight --priorities --faults 100 --limit-s 170 --slowdown 500 --silence-s 8 --burst 2` | 26 | 8,517 | 6.0 s; 3.6 s | 0 |
+| 325 | 7ee30d56 | `--hosts 8 --spare --ecmp --slowdown 300 --faults 20 --limit-s 70 --silence-s 4 --brief-s 2 --burst 1` | 16 | 11,734 | 2.0 s; 4.8 s | 0 |
 
 - **Leases.** In seeds 303 and 314, 35 of 38 faults came within 0.25 s of paced steps that ran in C. In seeds 304 (short dispatches and combines) and 315, 58 of 59 came as near to leased steps. Their calls of over 9 s waited for an agent that was stopped in order.
 - **Trees.** On 72 hosts (seed 301), 2,723 calls returned from a tree. Seed 308 had `CHEAP_PLAN_HOSTS`, `MOST_DIRECT_HOSTS` and the checker's limit at 3, so that eight hosts stood for over 512. There 1,428 all-to-alls and broadcasts ran with no plan.
