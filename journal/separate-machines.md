@@ -238,3 +238,8 @@ Over 64 hosts a commit is now an all-gather on the tree.
 Healthy ports were reported dead or slow for a moment in most runs, up to 14 at a time.
 
 **The next question.** The budget that was kept is more generous than the trial's ([lockstep](lockstep.md)), and one machine cannot lose packets as those tunnels did. Does it, too, carry 1,024 agents on the same sixteen machines?
+
+**Only in part.** In one run of 1eeda16e, on sixteen fresh machines, the job connected in 7 s. Its all-to-alls took 0.6 to 4.0 s, one machine sent 5,000 scouts for 12,000 packets of data, and the next good all-reduce came 15 s after a host was killed.
+But the third step after that stalled, 5 s before the next fault. One machine's packets rose to 85,000 a second, and its tunnel to another stopped answering. A machine was then killed. The reform came 39 s later and left out five live hosts,
+and no good step had followed when the run ended, 6 s after that. No byte was wrong. We did not capture the packets of that storm, so we cannot say whether they were scouts or the searches for silent peers, which have no common budget.
+Left to try: one budget for all that a host sends to find ways.
