@@ -75,3 +75,7 @@ A second whole run would also catch a test that needs PyTorch and does not say s
 
 `.ci/run` took 1,350 s at 3de19ce6, of which 238 s set up beside other work. That is over the aim of 20 minutes. The simulations took 1,060 s on their half of the cores, the cluster tests 863 s,
 and the longest history 480 s, which is near pytest's limit of 600. It takes 346 s on a free core, mostly in seed 2486. Untried: let the simulations have every core once the cluster tests have ended.
+
+The simulations then got 18 of the 32 cores in place of 16. Two runs took 1,159 and 1,222 s, of which 236 and 220 s set up.
+The second failed one test by chance. It counts the lines that a request runs, and a garbage collection inside the request added the 13 lines of a callback that Hypothesis installs.
+That happened in about one count in 50 when tried alone. The count now runs with collections off.

@@ -1,6 +1,7 @@
 """The leader's work for one request, heartbeat or presence does not grow with the group."""
 
 import asyncio
+import gc
 import sys
 from functools import partial
 from types import SimpleNamespace
@@ -29,11 +30,13 @@ def lines_run(work):
         return trace
 
     before = sys.gettrace()
+    gc.disable()  # a collection runs finalizers, and a callback of Hypothesis
     sys.settrace(trace)
     try:
         work()
     finally:
         sys.settrace(before)
+        gc.enable()
     return count
 
 
