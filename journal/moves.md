@@ -26,16 +26,26 @@ The command reads where ranks are from the launch's record and not from the orde
 | **The leader refers a first request to the running launch with that id** | Chosen. A launch that starts pays one look at the running launches, for all of its ranks |
 
 The leader stores the new spare's rank ids before it answers, so two allocations or two leaders never give the same ones.
-It tells a spare from a replacement by the size that the process names. That is a guess where an allocation has exactly the job's size, and the manual says so.
 
 ## Left to try
 
-- A way to say that all of an allocation's ranks are spares.
 - Cancel an order, and name the spare that is to be used.
 - Move many hosts in one reform, where the state's copies allow it.
 
 ## A spare that comes before its launch
 
-A process with an id that nobody has used is a new launch, so a spare that is added too early runs the program by itself. The job's own ranks then became its spares, in silence.
-An addition must now have fewer ranks than the launch, so those ranks raise an error instead. The early spare still runs alone, because the controllers guess what an id means.
-The design left is to require that fact: `launches` would print an id in a form that can only join, and only that form would add a spare of another size.
+At first a spare showed the id in `TIMEWEAVE_LAUNCH_ID`, and the leader told it from a replacement by its size. That guess could lose data. A process with an id that nobody has used is a new launch,
+so a spare that came too early ran the program by itself, and could overwrite the job's checkpoints. The job's own ranks then became its spares, in silence.
+
+| Option | Verdict |
+|---|---|
+| An addition must have fewer ranks than the launch | Tried. The job's ranks raised an error, but the early spare still ran alone |
+| `launches` prints the id in a form that can only join | Not built. A script that chose the id never reads `launches`, and would pass the plain one |
+| **The spare says what it is, with `TIMEWEAVE_SPARE_OF`** | Chosen |
+
+Such a process asks only for a place, in a request from which no group can form, and waits until its launch exists. Outside `run` and `Job` it raises.
+The plain id with another size is now refused, even when the launch is running and a spare would be harmless, so that nobody comes to rely on the way that is unsafe when early.
+The limit on the number of added ranks went with the guess.
+
+A `Job`'s workers meet in a launch of their own, and showed whatever id was in their environment. An added spare's differs from the first ranks', and so does a replacement's if the id was drawn.
+The workers now show an id that their supervisors agree on.

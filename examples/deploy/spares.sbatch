@@ -1,7 +1,7 @@
 #!/bin/bash
 # sbatch examples/deploy/spares.sbatch python examples/torch/elastic_moe.py --checkpoints FOLDER
 # Eight hosts train, and the ninth waits to take the place of one that is lost or drained.
-# To add a host later: TIMEWEAVE_LAUNCH_ID=ID srun --nodes=1 --ntasks-per-node=8 python ...
+# To add a host later: TIMEWEAVE_SPARE_OF=ID srun --nodes=1 --ntasks-per-node=8 python ...
 # Slurm runs this script on the first node, and ends the job if that whole machine goes down.
 #SBATCH --nodes=9
 #SBATCH --ntasks-per-node=8

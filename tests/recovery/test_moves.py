@@ -1,9 +1,10 @@
 """A user moves a running job, adds spares to it by its id alone, and changes its size."""
 
 import json
+import logging
 import os
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 import numpy as np
 import pytest
@@ -19,6 +20,7 @@ from timeweave.remote.statedir import StateDir
 pytestmark = pytest.mark.cluster
 
 WORDS = 6 << 12  # that each rank sends
+NEW, ADDED = "TIMEWEAVE_LAUNCH_ID", "TIMEWEAVE_SPARE_OF"
 
 
 def answer(user, *words):
@@ -63,8 +65,8 @@ def test_a_user_moves_a_job_to_spares_from_another_allocation_and_then_grows_it(
         admin = StateDir(scene.bed.folder)
         ann, bob = (grant(admin, name, tmp_path / name) for name in ("ann", "bob"))
 
-        def launch(name, user, hosts, job, **options):
-            arguments = name, str(user.path), {"TIMEWEAVE_LAUNCH_ID": f"id of {name}"}
+        def launch(name, user, hosts, job, id_in=NEW, **options):
+            arguments = name, str(user.path), {id_in: f"id of {name}"}
             scene.launch(counts_ranks, *arguments, hosts=[hosts], job=job, **options)
 
         def refusal(user, *words):
@@ -78,8 +80,8 @@ def test_a_user_moves_a_job_to_spares_from_another_allocation_and_then_grows_it(
         assert "has no ranks on h4" in refusal(ann, "train", "h0", "h4")
         assert "it has no spare" in refusal(admin, "train", "h0")
 
-        launch("small", ann, "h3", "slurm-2")
-        launch("small", ann, "h4", "slurm-3")
+        launch("small", ann, "h3", "slurm-2", ADDED)
+        launch("small", ann, "h4", "slurm-3", ADDED)
         eventually(lambda: "h[3-4]" in command(ann, "launches"))
         ordered = answer(ann, "job", "move", "train", "h[0-1]", "--no-wait")
         assert [it["host"] for it in ordered] == ["h0", "h1"]
@@ -110,43 +112,87 @@ def test_a_user_moves_a_job_to_spares_from_another_allocation_and_then_grows_it(
         assert "does not belong to 'bob'" in taken, "a name is in use between its launches too"
 
 
-def notes_its_steps(rank, name, folder, waits=False):
+def notes_its_steps(rank, name, folder, id_in=NEW, options=None):
+    """It steps until the test says "stop"."""
     del os.environ["TIMEWEAVE_LAUNCH"]
-    os.environ.update(TIMEWEAVE_LAUNCH_ID="the id", TIMEWEAVE_DIR=folder)
+    os.environ.update({id_in: "the id"}, TIMEWEAVE_DIR=folder)
+
+    class Warnings(logging.Handler):
+        def emit(self, record):
+            rank.put(f"{name} warned", record.getMessage())
 
     def compute(group, state):
-        group.all_reduce(ranks := np.zeros(1, int), np.ones(1, int))
-        rank.put(f"{name} stepped")
-        if waits:
-            eventually(lambda: rank.has("stop"), 120)
-        return ranks
+        group.all_reduce(sums := np.zeros(2, int), np.array([1, rank.has("stop")]))
+        rank.put(f"{name} stepped", group.hosts)
+        time.sleep(0.1)
+        return sums
 
-    def apply(state, ranks):
-        state["ranks"] += ranks
+    def apply(state, sums):
+        state["sums"] += sums
 
+    logging.getLogger("timeweave").addHandler(Warnings(logging.WARNING))
+    state = timeweave.State({"sums": np.zeros(2, int)})
     try:
-        timeweave.run(timeweave.State({"ranks": np.zeros(1, int)}), compute, apply, steps=1)
-        rank.put(f"{name} ended", "well")
-    except timeweave.InputError as error:
-        rank.put(f"{name} ended", str(error))
+        timeweave.run(state, compute, apply, until=lambda it: it["sums"][1], **options or {})
+        rank.put(f"{name} ended", state["sums"][0] / state.step)
+    except timeweave.TimeweaveError as error:
+        rank.put(f"{name} ended", f"{type(error).__name__}: {error}")
+
+
+@contextmanager
+def launcher(folder, hosts, **options):
+    with star(folder, hosts, shaped=False, **options) as scene:
+        ann = str(grant(StateDir(scene.bed.folder), "ann", folder / "ann").path)
+
+        def launch(name, hosts, *arguments):
+            scene.launch(notes_its_steps, name, ann, *arguments, hosts=[hosts], job=name)
+
+        yield scene, launch, StateDir(ann)
 
 
 def test_a_spare_that_starts_after_the_end_does_not_run_the_job_by_itself(tmp_path):
-    with star(tmp_path, 3, shaped=False) as scene:
-        ann = grant(StateDir(scene.bed.folder), "ann", tmp_path / "ann")
-        scene.launch(notes_its_steps, "job", str(ann.path), hosts=["h[0-1]"], job="train")
-        assert scene.get("job ended") == "well" and scene.has("job stepped")
-        scene.launch(notes_its_steps, "spare", str(ann.path), hosts=["h2"], job="slurm-2")
-        assert "has ended, so it takes no spare. A new launch needs" in scene.get("spare ended")
-        assert not scene.has("spare stepped")
-
-
-def test_a_job_does_not_become_the_spares_of_a_spare_that_started_first(tmp_path):
-    with star(tmp_path, 3, shaped=False) as scene:
-        ann = grant(StateDir(scene.bed.folder), "ann", tmp_path / "ann")
-        scene.launch(notes_its_steps, "spare", str(ann.path), True, hosts=["h2"], job="slurm-2")
-        eventually(lambda: scene.has("spare stepped"), 90)
-        scene.launch(notes_its_steps, "job", str(ann.path), hosts=["h[0-1]"], job="train")
-        assert "these 2 cannot be its spares" in scene.get("job ended")
+    with launcher(tmp_path, 3) as (scene, launch, _):
         scene.put("stop")
-        assert scene.get("spare ended") == "well"
+        launch("job", "h[0-1]")
+        assert scene.get("job ended") == 2
+        launch("spare", "h2", ADDED)
+        launch("misnamed", "h2", NEW)
+        assert "has ended, so it takes no spare" in scene.get("spare ended")
+        assert "A new launch needs a new id" in scene.get("misnamed ended")
+        assert not scene.has("spare stepped") and not scene.has("misnamed stepped")
+
+
+def test_spares_that_start_first_wait_for_their_launch_whatever_their_number(tmp_path):
+    with launcher(tmp_path, 5, ranks=2) as (scene, launch, ann):
+        launch("spare", "h[2-4]", ADDED, {"spares": 2})
+        assert "no launch of this user has the id 'the id'" in scene.get("spare warned")
+        launch("job", "h[0-1]", NEW)
+        assert scene.get("job stepped") == ["h0", "h0", "h1", "h1"]
+        eventually(lambda: "h[2-4]" in command(ann, "launches"), 90)
+        assert not scene.has("spare stepped")
+        scene.fault("kill-host", host="h0")
+        hosts = scene.get("spare stepped")
+        assert hosts[0] == hosts[1] in ("h2", "h3", "h4") and hosts[2:] == ["h1", "h1"]
+        scene.put("stop")
+        assert scene.get("job ended") == 4
+
+
+def test_a_spare_with_no_launch_raises_in_run_and_in_connect(tmp_path, monkeypatch):
+    with launcher(tmp_path, 1) as (scene, launch, ann):
+        launch("spare", "h0", ADDED, {"rejoin_timeout_s": 1})
+        assert scene.get("spare ended").startswith("CollectiveError: this spare waited 1 s")
+        assert not scene.has("spare stepped") and answer(ann, "launches") == []
+        monkeypatch.setenv(ADDED, "the id")
+        with pytest.raises(timeweave.InputError, match="a spare can join only through"):
+            timeweave.connect(state_dir=ann.path, host="h0", ranks=[0], size=1)
+
+
+@pytest.mark.parametrize("hosts", ["h2", "h[2-4]"])
+def test_a_running_launchs_id_starts_no_launch_of_another_size(tmp_path, hosts):
+    with launcher(tmp_path, 5) as (scene, launch, _):
+        launch("job", "h[0-1]")
+        scene.get("job stepped")
+        launch("other", hosts)
+        assert "give its id in TIMEWEAVE_SPARE_OF" in scene.get("other ended")
+        scene.put("stop")
+        assert scene.get("job ended") == 2 and not scene.has("other stepped")

@@ -50,6 +50,7 @@ class _Sort(msgspec.Struct, frozen=True):
     peeks: bool = False
     orphaned: bool = False
     seeks_ring: bool = False
+    seeks_launch: bool = False
     ends: int | None = None
 
 

@@ -208,6 +208,10 @@ def connect(
     )
     if _join:  # for `run`
         group = _join(identity, request)
+    elif identity.is_added:
+        raise InputError(
+            "TIMEWEAVE_SPARE_OF is set, and a spare can join only through timeweave.run or a Job"
+        )
     else:
         group = Group(identity, request, Joiner(identity).join(request))
     _open_groups.add(group)

@@ -60,6 +60,29 @@ def test_a_launchers_signal_ends_the_ranks_and_an_idle_spare(bed, tmp_path):
             assert set(launched.wait(100).values()) == {-signal.SIGTERM}
 
 
+def test_a_spare_that_is_added_by_a_drawn_id_takes_a_rank(bed, tmp_path):
+    script = printed("docs/pytorch-jobs.md", "train.py").replace("500", "None")
+    said = "print(os.environ['TIMEWEAVE_HOST'], 'of', dist.get_world_size(), flush=True)"
+    script = "import os\n" + script.replace("x = torch", f"{said}; x = torch")
+
+    def launch_on(hosts, job, *variables):
+        unset = "env", "-u", "TIMEWEAVE_LAUNCH_ID", f"TIMEWEAVE_DIR={bed.folder}"
+        command = [*unset, *variables, sys.executable, "-c", script]
+        return bed.launch(command, hosts=list(hosts), job=job, stdout=out)
+
+    def listed():
+        command = [sys.executable, "-m", "timeweave", "launches", "--job", "drawn", "--json"]
+        return json.loads(subprocess.check_output([*command, "--dir", bed.folder]))
+
+    with (path := tmp_path / "out").open("w") as out, launch_on("ab", "drawn"):
+        eventually(lambda: "a of 2" in path.read_text(), 200)
+        with launch_on("c", "other", f"TIMEWEAVE_SPARE_OF={listed()[0]['launch_id']}"):
+            eventually(lambda: listed()[0]["spares"] == ["c"], 200)
+            with drained(bed, "a"):
+                eventually(lambda: "c of 2" in path.read_text(), 200)
+    assert "of 1" not in path.read_text()
+
+
 @pytest.mark.any_torch
 def test_the_manuals_program_runs_as_printed(bed, tmp_path):
     command = [sys.executable, "-c", printed("docs/pytorch-jobs.md", "train.py")]

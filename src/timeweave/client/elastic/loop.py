@@ -27,7 +27,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from timeweave.agent.ipc import MAX_TIMEOUT_S
-from timeweave.client.elastic.idle_spare import Deserted, Idle
+from timeweave.client.elastic.idle_spare import Deserted, Idle, find_launch
 from timeweave.client.elastic.newcomers import Lookout
 from timeweave.client.elastic.recovery import (
     Keeper,
@@ -158,10 +158,13 @@ def joined(
 
     def join(identity: Identity, request: Join) -> Group:
         request = replace(first_request(identity, request, spares), keeps_sick=keeps_sick)
-        requests.append(request)
         key = this_process(), identity.state.path, request.group, identity.launch_id, request.ranks
         if key in launches_run:
             raise InputError(ONE_RUN)
+        if identity.is_added:
+            place = find_launch(identity, request, rejoin_timeout_s)
+            identity, request = _referred(identity, request, place)
+        requests.append(request)
         group = _enter(identity, request, rejoin_timeout_s)
         launches_run.add(key)
         return group
@@ -170,7 +173,12 @@ def joined(
         with connect(_join=join, **keywords) as group:
             yield group
     except JobEnded as error:
-        raise SpareUnused(str(error)) if requests[0].spares else error from None
+        raise SpareUnused(str(error)) if requests and requests[0].spares else error from None
+
+
+def _referred(identity: Identity, request: Join, to: Referral) -> tuple[Identity, Join]:
+    request = replace(request, **to._asdict(), launched_as=to.ranks)
+    return dataclasses.replace(identity, job=to.job), request
 
 
 def _enter(identity: Identity, request: Join, timeout_s: float) -> Group:
@@ -190,9 +198,7 @@ def _enter(identity: Identity, request: Join, timeout_s: float) -> Group:
         joiner.on_answer = hear
         admission = _persist(joiner, ask, timeout_s, was_member=False)
     except _Referred as referred:
-        to: Referral = referred.args[0]
-        request = replace(request, **to._asdict(), launched_as=to.ranks)
-        return _enter(dataclasses.replace(identity, job=to.job), request, timeout_s)
+        return _enter(*_referred(identity, request, referred.args[0]), timeout_s)
     finally:
         joiner.close()
     group = Group(identity, request, admission)

@@ -22,6 +22,7 @@ from timeweave.remote.statedir import StateDir, is_loopback
 T = TypeVar("T")
 
 SIZE_NAMES = "TIMEWEAVE_SIZE", "WORLD_SIZE", "SLURM_NTASKS"
+SPARE_OF = "TIMEWEAVE_SPARE_OF"
 _INTERPRETER = secrets.token_hex(6)
 
 
@@ -43,6 +44,7 @@ class Identity:
     launch_id: str = ""  # empty if the controllers are to draw one
     priority: int = 0
     timeout_s: float = TIMEOUT_S
+    is_added: bool = False  # as a spare, to the launch of `launch_id`, which it must never form
 
 
 def _read(parse: Callable[[str], T], *names: str) -> T:
@@ -145,7 +147,8 @@ def identify(
     ranks = tuple(map(int, ranks))
     if not ranks or list(ranks) != sorted(set(ranks)) or ranks[0] < 0 or ranks[-1] >= size:
         raise InputError(f"this process's ranks {list(ranks)} must ascend within 0 to {size - 1}")
-    launch_id = launch_id or os.environ.get("TIMEWEAVE_LAUNCH_ID", "")
+    spare_of = os.environ.get(SPARE_OF, "")
+    launch_id = spare_of or launch_id or os.environ.get("TIMEWEAVE_LAUNCH_ID", "")
     its_job, its_name = names_in(launch_id)
     if not launch and len(ranks) == size:
         launch = _name_of_whole_launch(size, its_name, launch_id)
@@ -161,7 +164,14 @@ def identify(
         size,
         _read(float, "TIMEWEAVE_RANK_BYTES_PER_S") if limited else 0.0,
         launch_id=launch_id,
+        is_added=bool(spare_of),
     )
+
+
+def note_admission() -> None:
+    """For a process that has a rank: from now on it has the same id as the launch's first ranks."""
+    if launch_id := os.environ.pop(SPARE_OF, ""):
+        os.environ["TIMEWEAVE_LAUNCH_ID"] = launch_id
 
 
 def read_replace_sick(wanted: bool | None) -> bool:
@@ -176,7 +186,9 @@ def read_replace_sick(wanted: bool | None) -> bool:
 
 
 def count_spares(spares: int | None, identity: Identity) -> int:
-    """How many of the launch's last ranks are spares."""
+    """How many of the launch's last ranks are spares. An added spare has yet to be told."""
+    if identity.is_added:
+        return 0
     if spares is None:
         spares = _read(int, "TIMEWEAVE_SPARES") if _values("TIMEWEAVE_SPARES") else 0
     if not (isinstance(spares, int) and 0 <= spares < identity.size):

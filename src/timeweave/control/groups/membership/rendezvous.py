@@ -204,41 +204,47 @@ class Rendezvous:
         spares = self._meetings.get(group, Meeting()).spare_hosts(drained)
         return {host: ranks for host, ranks in spares.items() if host not in drained}
 
-    async def _referral(self, join: Join) -> Referral | None:
-        """Where a process belongs that knows its launch only by its id.
-
-        If it knows a running launch's size, it replaces the ranks that it names. With a smaller one
-        it is a new spare, even if this leader has yet to hear from that launch.
-        Raises InputError if the launch has ended: a late spare and a new launch then look alike.
-        So it does for a larger size, which may be the job's own, after a spare that came too early.
-        """
-        if join.generation >= 0 or join.withdrawn or not is_named_by_id(join):
-            return None
+    async def _launch_with_id(self, join: Join) -> Record | None:
+        """Of those under `run` that the caller's owner has, whatever their job."""
         runs, owner = await self._archive.runs_with(join.launch_id), _owner_of(join.group)
         own = [it for it in runs if _owner_of(it.membership.group) == owner]
         # A program's later runs may share the id, and this process has not made the first.
         own.sort(key=lambda it: (it.membership.group != join.group, it.ended is None))
-        if not own:
+        return own[0] if own else None
+
+    async def _referral(self, join: Join) -> Referral | None:
+        """Where a replacement belongs that knows its launch only by its id.
+
+        Raises InputError if it names another size, since it would then run the program by itself.
+        """
+        if join.generation >= 0 or join.withdrawn or not is_named_by_id(join):
             return None
-        job, group, size = own[0].membership.job, own[0].membership.group, own[0].launch_size
-        if join.launch_size == size:
-            if group == join.group or not await self.running_launch(group):
-                return None
-            return Referral(job, group, size, join.ranks, join.spares)
+        if not (record := await self._launch_with_id(join)):
+            return None
+        job, group, size = record.membership.job, record.membership.group, record.launch_size
+        require(
+            join.launch_size == size,
+            f"the id {join.launch_id!r} belongs to a launch of {size} rank(s), not of "
+            f"{join.launch_size}. A new launch needs a new id (TIMEWEAVE_LAUNCH_ID). "
+            "To add spares to that launch, give its id in TIMEWEAVE_SPARE_OF",
+        )
+        if group == join.group or not await self.running_launch(group):
+            return None
+        return Referral(job, group, size, join.ranks, join.spares)
+
+    async def _add_spare(self, join: Join) -> Referral | None:
+        """Gives it new rank ids. None until its launch has formed; InputError once it has ended."""
+        if not (found := await self._launch_with_id(join)):
+            return None
+        job, group = found.membership.job, found.membership.group
         async with self._attending(group) as meeting:
             if not (record := meeting.record):
                 return None
             require(
                 record.launch_id == join.launch_id and record.ended is None,
-                f"the launch with the id {join.launch_id!r} has ended, so it takes no spare. "
-                "A new launch needs a new id (TIMEWEAVE_LAUNCH_ID)",
+                f"the launch with the id {join.launch_id!r} has ended, so it takes no spare",
             )
-            require(
-                join.launch_size < size,
-                f"a launch of {size} rank(s) has the id {join.launch_id!r}, so these "
-                f"{join.launch_size} cannot be its spares. If it is a spare that was started "
-                "too early, end it, and launch the job with a new id (TIMEWEAVE_LAUNCH_ID)",
-            )
+            size = record.launch_size
             first, spares = size + record.spare_ranks, record.spare_ranks + len(join.ranks)
             require(
                 size + spares <= MAX_RANKS, f"a launch has at most {MAX_RANKS} ranks and spares"
@@ -452,6 +458,8 @@ class Rendezvous:
             answer = Answer()
         elif join.seeks_ring:
             answer = Answer(ring=self._rings.through(join))
+        elif join.seeks_launch:
+            answer = Answer(referral=await self._add_spare(join))
         elif join.peeks:
             self.standstills.note_peek(join, time.monotonic())
             await self._offers.until(lambda: self._replacements(join), hold_s)
@@ -866,7 +874,7 @@ def _owner_of(group: str) -> str:
 
 def _is_aside(join: Join) -> bool:
     """Whether it only asks or tells something, and wants no place."""
-    asks = bool(join.inquiry) or join.peeks or join.seeks_ring
+    asks = bool(join.inquiry) or join.peeks or join.seeks_ring or join.seeks_launch
     return asks or join.orphaned or join.ends is not None
 
 
