@@ -68,7 +68,7 @@ Now a test that outlives its timeout by a minute ends its part with every thread
 ## Without PyTorch
 
 pytest keeps the half of a skipped module that ran, so a later file that imported from it got an `ImportError` and no skip. `tests/conftest.py` now forgets such a module.
-CI copies `.venv` before it installs PyTorch. With that copy it imports every file of tests, and runs those with `torch` in their path or name.
+CI makes a second environment, with no PyTorch. With that it imports every file of tests, and runs those with `torch` in their path or name.
 A second whole run would also catch a test that needs PyTorch and does not say so, but it would double the time.
 
 ## With datagrams and leases
