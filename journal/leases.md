@@ -50,6 +50,22 @@ The smaller changes were not timed in turn, so they are given as work saved:
 **The roofline.** The trial's 77 us is the kernel's: three TCP messages, four or five datagrams and four packets for each host, at 3 to 9 us each. With the rank's 43 us that is 120, or half of Gloo's 236 on that machine.
 So in a row the target of 0.5 is the roofline for a rank in Python, and three flights.
 
+## Each call beside Gloo
+
+`python -m benchmarks.short_calls` times calls on the loopback, in turn with Gloo's, and checks every byte.
+These are calls of 4 KiB on four hosts that share four cores of a busy virtual machine (Xeon), at commit 1bc96fd7. A cell is Timeweave's time over Gloo's, as the median of three turns.
+
+| Call | Plain arrays, in a row | 3 ms apart | PyTorch, in a row | 3 ms apart |
+|---|---|---|---|---|
+| All-to-all | 0.39 | 0.82 | 0.85 | 1.09 |
+| All-to-all with new counts | 0.62 | 1.02 | 0.92 | 1.29 |
+| All-gather | 0.18 | 0.60 | 0.32 | 0.89 |
+| Barrier | 0.56 | 0.78 | 1.01 | 1.31 |
+| Reduce-scatter | 0.16 | | 0.27 | |
+| All-reduce | 0.19 | | 0.30 | |
+
+Gloo's sums took longer than the pause, so they have no figure for it.
+
 ## Wrong guesses, and what went wrong
 
 - **Leasing again after every action.** A root that waits for its own ranks hears a status from each host, and began and ended a lease for each: 49,000 take-backs for 167 leased steps in one

@@ -171,16 +171,22 @@ def connect(
     priority: int = 0,
     _join: Callable[[Identity, Join], Group] | None = None,
 ) -> Group:
-    """Block until every rank of the launch has connected. Keywords default to the environment.
+    """Block until every rank of the launch has connected, and return their group.
 
-    A rank that is later than `arrival_timeout_s`, here or at any call, raises CollectiveError on
-    the others. A rank that has restarted can join its launch again only through `timeweave.run`.
-    Once all have made a call, it returns or raises within `timeout_s`: TIMEWEAVE_TIMEOUT_S, or else
-    30. A call that is planned for over half of that raises at once.
-    A host or rank that is silent for `silence_s` is lost: TIMEWEAVE_SILENCE_S, or else 20.
-    No `reform()` lets a minority of under `min_size` ranks go on: TIMEWEAVE_MIN_SIZE, or else none.
-    A program that never calls `reform()` may say so, which shortens short calls.
-    Where a job's groups share a link, the calls of the one with the higher `priority` go first.
+    Three limits apply to every call of the group:
+
+    - `timeout_s` (TIMEWEAVE_TIMEOUT_S, or 30): how long a call may take once all ranks have made
+      it. A call that is planned to take over half of that raises at once.
+    - `arrival_timeout_s`: how long to wait for a live rank to connect, or to make a call.
+    - `silence_s` (TIMEWEAVE_SILENCE_S, or 20): the silence after which a host or rank is lost.
+
+    `min_size` (TIMEWEAVE_MIN_SIZE, or 0) is the smallest minority that `reform()` may let go on,
+    where 0 allows none. `can_reform=False` promises no `reform()`, which makes short calls faster.
+    Where a job's groups share a link, the calls of the group with the higher `priority` go first.
+    The other keywords say who this process is, and default to the launcher's variables.
+
+    Raises InputError for a bad setting, and CollectiveError if a rank does not come in time. A rank
+    that has restarted can join its launch again only through `timeweave.run`.
     """
     patience_s, silence_s = _read_patience(arrival_timeout_s), _read_silence(silence_s)
     timeout_s = read_timeout(timeout_s)
@@ -303,7 +309,7 @@ class Group:
 
     @property
     def agent_pid(self) -> int:
-        """Of this host's agent; 0 if this process cannot see it."""
+        """The process id of this host's agent, or 0 if this process cannot see it."""
         return self._channel.agent.pid
 
     @property
@@ -316,7 +322,7 @@ class Group:
 
     @property
     def failure(self) -> str | None:
-        """Why the group is broken, if it is. An idle one learns within half a second."""
+        """Why the group is broken, if it is. An idle group learns within half a second."""
         return self._channel.failure
 
     @property
@@ -381,6 +387,7 @@ class Group:
 
     @_one_verdict
     def barrier(self) -> Receipt:
+        """Returns once every rank has called it."""
         return self.awaited.barrier().wait()
 
     @_one_verdict
@@ -395,10 +402,12 @@ class Group:
 
     @_one_verdict
     def isend(self, data: np.ndarray, destination: int, tag: int = 0) -> Transfer:
+        """Start a `send`, and return a handle whose `wait()` finishes it."""
         return self._pairs.start(data, destination, tag, incoming=False)
 
     @_one_verdict
     def irecv(self, out: np.ndarray, source: int | None = None, tag: int = 0) -> Transfer:
+        """Start a `recv`, and return a handle whose `wait()` finishes it."""
         return self._pairs.start(out, source, tag, incoming=True)
 
     @_one_verdict
@@ -437,7 +446,7 @@ class Group:
 
     @staticmethod
     def empty(shape: int | Sequence[int], dtype: npt.DTypeLike = np.float64) -> np.ndarray:
-        """An array that the agent uses in place, in any group. So are its contiguous views."""
+        """An array in shared memory. Any group's calls use it and its contiguous views uncopied."""
         if isinstance(dtype, str) and dtype == "bfloat16":
             import ml_dtypes
 
