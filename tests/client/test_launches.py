@@ -57,6 +57,12 @@ def test_launchers_are_recognised(identity, variables, ranks, size):
     assert (identity(variables).ranks, identity(variables).size) == (ranks, size)
 
 
+def test_a_spare_whose_id_is_empty_starts_no_launch_of_its_own(identity):
+    assert identity(SRUN | {"TIMEWEAVE_SPARE_OF": "the id"}).is_added
+    with pytest.raises(InputError, match="TIMEWEAVE_SPARE_OF is empty"):
+        identity(SRUN | {"TIMEWEAVE_SPARE_OF": ""})
+
+
 @pytest.mark.parametrize(
     ("first", "difference", "same"),
     [

@@ -147,7 +147,8 @@ def identify(
     ranks = tuple(map(int, ranks))
     if not ranks or list(ranks) != sorted(set(ranks)) or ranks[0] < 0 or ranks[-1] >= size:
         raise InputError(f"this process's ranks {list(ranks)} must ascend within 0 to {size - 1}")
-    spare_of = os.environ.get(SPARE_OF, "")
+    if (spare_of := os.environ.get(SPARE_OF)) == "":  # a script has failed to find the id
+        raise InputError(f"{SPARE_OF} is empty: give the launch's id, or unset it for a new launch")
     launch_id = spare_of or launch_id or os.environ.get("TIMEWEAVE_LAUNCH_ID", "")
     its_job, its_name = names_in(launch_id)
     if not launch and len(ranks) == size:
