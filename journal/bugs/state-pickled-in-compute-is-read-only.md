@@ -4,6 +4,8 @@ Suspected from reading by a model, after [the fix for copies](copied-state-shows
 
 **Cause.** Protocol 5 loads a read-only array on top of `bytes`, which numpy will never make writable.
 
-**Not fixed.** No fix has been tried.
+**Fix.** A part that is loaded read-only gives its array new memory in place, by the `__setstate__` that protocol 4 uses.
 
-**Test.** `test_a_state_that_compute_has_pickled_can_be_written_again` is expected to fail.
+**Rejected.** A plain copy would part the array from its other names in the same pickle, which would then show old values with no error.
+
+**Tests.** `test_a_state_that_compute_has_pickled_can_be_written_again` and `test_its_arrays_keep_their_values_and_their_other_names`.

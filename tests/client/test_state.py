@@ -106,11 +106,6 @@ def test_compute_is_shown_the_present_values_of_a_copied_state(memory, protocol)
     assert not array.any()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(ValueError, match="WRITEABLE"),
-    reason="protocol 5 keeps an array read-only",
-)
 def test_a_state_that_compute_has_pickled_can_be_written_again():
     (first := State({"w": np.zeros(9)})).lock()
     state = pickle.loads(pickle.dumps(first, protocol=5))
@@ -118,6 +113,20 @@ def test_a_state_that_compute_has_pickled_can_be_written_again():
     state.unlock()
     state["w"] += 1
     assert (state["w"] == 1).all()
+
+
+@pytest.mark.parametrize("protocol", [4, 5])
+@pytest.mark.parametrize("dtype", [np.float32, ml_dtypes.bfloat16])
+@pytest.mark.parametrize(("rows", "order"), [(2, "C"), (2, "F"), (2000, "C"), (2000, "F")])
+def test_its_arrays_keep_their_values_and_their_other_names(rows, order, dtype, protocol):
+    array = np.asarray(np.arange(3 * rows).reshape(rows, 3) % 7, dtype, order)
+    (first := State({"w": array})).lock()
+    alias, state = pickle.loads(pickle.dumps((array, first), protocol))
+    for step in range(3):
+        state.lock()
+        assert (state["w"] == array + step).all() and (alias == array + step).all()
+        state.unlock()
+        state["w"] += 1
 
 
 @pytest.mark.parametrize("in_another_process", [False, True])

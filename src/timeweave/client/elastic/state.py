@@ -65,7 +65,10 @@ class Part:
 
     def __setstate__(self, fields: dict[str, Any]) -> None:
         """A copy of a view would not follow the copy of its array."""
-        vars(self).update(fields, locked=_lockable(fields["array"]))
+        array = fields["array"]
+        if not array.flags.writeable:  # protocol 5 keeps the lock of `compute`, and for good
+            array.__setstate__(array.__reduce__()[2])  # in place, since it may have other names
+        vars(self).update(fields, locked=_lockable(array))
 
     @property
     def layout(self) -> str:
