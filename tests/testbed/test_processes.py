@@ -14,7 +14,7 @@ import pytest
 
 from tests.testbed.meter import two_racks
 from tests.waiting import eventually
-from timeweave.errors import InputError
+from timeweave.errors import InputError, TimeweaveError
 from timeweave.model.faults import Fault
 from timeweave.model.topology import Host, Link, Topology
 from timeweave.model.topology_file import save_topology
@@ -192,6 +192,23 @@ def test_ranks_and_their_children_end_with_launch(bed, tmp_path, number):
     launch.send_signal(number)
     assert launch.wait(30) != 0
     assert all_end(started)
+
+
+STALE_PLANNER = """
+import ctypes
+real = ctypes.CDLL.__getitem__
+def find(library, name):
+    return real(library, f"older_{name}" if name == "forest_sends" else name)
+ctypes.CDLL.__getitem__ = find
+"""
+
+
+def test_up_says_that_a_planner_whose_c_is_out_of_date_cannot_start(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(STALE_PLANNER)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with pytest.raises(TimeweaveError, match=r"the planner cannot start.*run setup"):
+        api.up(two_racks(), tmp_path / "state", shaped=False)
+    assert "undefined symbol" in log_file(tmp_path / "state", "controller 0").read_text()
 
 
 @pytest.mark.parametrize("flags", [["--slowdown", "1000"], ["--unshaped", "--slowdown", "9"]])

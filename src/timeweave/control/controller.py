@@ -16,7 +16,7 @@ from timeweave.control.storage.store import StoreStatus
 from timeweave.control.workers.pool import Pool
 from timeweave.control.workers.slices import Slices
 from timeweave.errors import TimeweaveError, Unavailable
-from timeweave.remote.admin import Health
+from timeweave.remote.admin import NO_PLANNER, Health
 from timeweave.remote.release import RELEASE
 from timeweave.remote.statedir import StateDir
 
@@ -48,7 +48,9 @@ class Controller:
     def health(self) -> Health:
         store = self._store_status
         detail = ""
-        if not store.ready or store.leader is None:
+        if self._pool.cannot_start:
+            detail = NO_PLANNER
+        elif not store.ready or store.leader is None:
             detail = store.detail or "the controllers have no leader"
         elif store.leader == self.index and self.leader is None:
             detail = self._trouble

@@ -19,6 +19,9 @@ Weight = Annotated[float, msgspec.Meta(ge=1e-3, le=1e3)]
 NamedLink = tuple[str, str, int]  # from, to, and its place among the links between those two
 
 
+NO_PLANNER = "the planner cannot start"  # a `Health.detail` that waiting will not change
+
+
 class Health(msgspec.Struct):
     ready: bool
     index: int

@@ -128,7 +128,7 @@ def up(
         if controllers:
             waiting = "Waiting for the controllers, whose first start compiles the planner:"
             with reminding(lambda taken_s: print(waiting, f"{taken_s} s", file=sys.stderr)):
-                bed.wait_for(bed.controllers_ready, "the controllers to be ready")
+                bed.wait_for(bed.controllers_started, "the controllers to be ready")
             bed.request(messages.CopyDisks())
             bed.start_agents()
     except BaseException:

@@ -22,7 +22,7 @@ from timeweave.model.faults import Fault, Role
 from timeweave.model.names import find_hosts
 from timeweave.model.topology import Topology
 from timeweave.model.topology_file import decode_topology
-from timeweave.remote.admin import Health
+from timeweave.remote.admin import NO_PLANNER, Health
 from timeweave.remote.connection import Controllers
 from timeweave.remote.messages import Cluster
 from timeweave.remote.statedir import StateDir
@@ -193,6 +193,18 @@ class Testbed:
         with suppress(Unavailable):
             return all(self._ask("/v1/health", Health, index).ready for index in indices)
         return False
+
+    def controllers_started(self) -> bool:
+        """Like `controllers_ready`, but raises if a planner cannot start."""
+        for index in range(self.describe().settings.controllers):
+            health = self._ask("/v1/health", Health, index)
+            if health.detail == NO_PLANNER:
+                log = messages.log_file(self.folder, messages.controller_name(index))
+                advice = "If its C is out of date, `./run setup` or `pip install .` builds it"
+                raise TimeweaveError(f"{NO_PLANNER} (see {log}). {advice}")
+            if not health.ready:
+                return False
+        return True
 
     def leader(self) -> int:
         """The leading controller among those that no fault has hit. Blocks during an election."""

@@ -35,6 +35,7 @@ PREPARE_LIMIT_S = 30.0
 LOOK_EVERY_TASKS = 16  # at the memory of a worker whose tasks are all too short to be watched
 DEATHS_ALLOWED = 2  # of workers that had taken the task up
 FALSE_STARTS_ALLOWED = 3  # besides one for each idle worker
+FAILED_STARTS_ALLOWED = 2  # of the nursery in a row, before it is said that it cannot start
 MAX_IDLE_BYTES = 1 << 30  # a worker that has grown past this is not kept
 
 T = TypeVar("T")
@@ -148,11 +149,17 @@ class Pool:
         self._warm = asyncio.Event()
         self._unfit = asyncio.Event()  # the nursery has ended, or should be ended
         self._names = itertools.count()
+        self._starts = 0  # of the nursery since it was last warm, with the one under way
         self._keeper = asyncio.create_task(self._keep_nursery(command))
 
     @property
     def warm(self) -> bool:
         return self._warm.is_set()
+
+    @property
+    def cannot_start(self) -> bool:
+        """It goes on trying all the same."""
+        return self._starts - 1 > FAILED_STARTS_ALLOWED
 
     async def run(self, task: tasks.Task, into: type[T], limit_s: float) -> T:
         """Raises InputError if the task is at fault, else TaskFailed."""
@@ -217,6 +224,7 @@ class Pool:
 
     async def _keep_nursery(self, command: Sequence[str]) -> None:
         while True:
+            self._starts += 1
             try:
                 await self._run_nursery(command)
                 log.error("the planner's nursery died")
@@ -241,7 +249,7 @@ class Pool:
             try:
                 ours.setblocking(False)
                 if await asyncio.get_running_loop().sock_recv(ours, 1):
-                    self._nursery, self._unfit = ours, unfit
+                    self._nursery, self._unfit, self._starts = ours, unfit, 0
                     self._warm.set()
                     log.info(
                         "planner ready", extra={"took_s": round(time.monotonic() - began_s, 1)}
