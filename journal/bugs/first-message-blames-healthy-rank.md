@@ -6,6 +6,9 @@ Found by a tester, which is a model, under PyTorch on real processes. Another mo
 
 **Cause.** An exiting rank leaves its last words in the groups that it has, and it has yet to make that route. `Node._why_unmade` answers for it, and knows only that the process has exited.
 
-**Not fixed.** No fix has been tried.
+**Fix.** The agent keeps a process's last words beside the note of its exit, and answers with them for every route or subgroup that the process has not made.
 
-**Test.** One case of `test_an_exit_passes_the_lost_host_on_to_a_rank_that_awaits_a_message` is expected to fail. It uses real agents, since the simulated ones do not note exits.
+**Tests.** `test_an_exit_passes_the_lost_host_on_to_a_rank_that_awaits_a_message` and `test_and_to_one_that_waits_in_a_subgroup_that_it_has_not_made`. They use real agents, since the simulated ones do not note exits.
+
+**Left.** A rank that closes its launch's group, as a `with` block does, passes its error to its routes but not to a subgroup that it has yet to make. If its process lasts 0.25 s longer, the agent misses the exit too,
+and the rank is called silent after 20 s. One case of the second test is expected to fail. To count the close as an exit was not tried: PyTorch's groups outlive their parent, and a later `connect()` can have the same name.

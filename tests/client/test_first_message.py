@@ -32,13 +32,48 @@ except timeweave.CollectiveError as error:
 """
 
 
-@pytest.mark.parametrize(
-    "message",
-    ["second", pytest.param("first", marks=still_open("no route carries it", "^a healthy host"))],
-)
+@pytest.mark.parametrize("message", ["second", "first"])
 def test_an_exit_passes_the_lost_host_on_to_a_rank_that_awaits_a_message(bed, tmp_path, message):
     command = [sys.executable, "-c", PROGRAM, str(told := tmp_path / "told"), message]
     with bed.launch(command, hosts=["h0", "h1", "h2"], ranks_per_host=1) as launch:
         assert launch.wait() == {0: 0, 1: 0, 2: 0}
     require(not told.read_text().startswith("('h1',)"), f"a healthy host: {told.read_text()}")
     assert told.read_text().startswith("('h2',)")
+
+
+UNMADE = """
+import os, sys, time, timeweave
+from pathlib import Path
+group, told = timeweave.connect(), Path(sys.argv[1])
+lost, alone = group.subgroup([1, 2]), group.subgroup([1])
+for each in filter(None, (lost, group)):
+    each.barrier()
+try:
+    if group.rank == 2:
+        os._exit(0)
+    (lost or group.subgroup([0, 1])).barrier()
+except timeweave.CollectiveError as error:
+    if group.rank:
+        if sys.argv[2] == "has gone on":
+            alone.barrier()
+        elif sys.argv[2] == "closes":
+            group.close()
+            while not told.exists():
+                time.sleep(0.1)
+        sys.exit(0)
+    told.write_text(f"{error.hosts}: {error}")
+"""
+
+
+CLOSED = still_open("only its exit shows that it will make no subgroup", r"^it names \('h1',\)")
+
+
+@pytest.mark.parametrize(
+    ("it", "host"),
+    [("exits", "h2"), ("has gone on", "h1"), pytest.param("closes", "h2", marks=CLOSED)],
+)
+def test_and_to_one_that_waits_in_a_subgroup_that_it_has_not_made(bed, tmp_path, it, host):
+    command = [sys.executable, "-c", UNMADE, str(told := tmp_path / "told"), it]
+    with bed.launch(command, hosts=["h0", "h1", "h2"], ranks_per_host=1) as launch:
+        assert launch.wait() == {0: 0, 1: 0, 2: 0}
+    require(told.read_text().startswith(f"('{host}',)"), f"it names {told.read_text()}")

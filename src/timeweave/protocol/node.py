@@ -42,7 +42,7 @@ from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.contact import ContactTest
 from timeweave.protocol.liveness.messages import Agent, Gone, Leaving, PeerMessage
 from timeweave.protocol.liveness.peers import Peers
-from timeweave.protocol.liveness.processes import Processes, launch_of
+from timeweave.protocol.liveness.processes import REMEMBERED_RANKS, Processes, Rank, launch_of
 from timeweave.protocol.liveness.refusals import Refusals
 from timeweave.protocol.liveness.timers import Clock
 from timeweave.protocol.site import Site
@@ -79,6 +79,8 @@ class Node:
         self._retiring, self._assembly = "", Assembly(world.now)
         self._words_s: dict[bytes, float] = {}  # when each came, so that its copies cost little
         self._unmade = Unmade(world.now)
+        self._passed_on: TTLCache[Rank, tuple[str, Cause] | None]  # by each rank that has exited
+        self._passed_on = TTLCache(REMEMBERED_RANKS, timing.LEFT_S, world.now)
         self.alarms = Alarms(site, self.groups)
         self._relayed: TTLCache[Way, None] = TTLCache(RELAYED_WAYS, timing.WARN_S, world.now)
         self._refusals = Refusals(site, clock, self._host_stopped)
@@ -155,6 +157,13 @@ class Node:
         self, agent: Agent, survivors: Sequence[str], silence_s: float = limits.SILENCE_S
     ) -> ContactTest:
         return ContactTest(self.services.peers, agent, survivors, silence_s)
+
+    def note_exit(
+        self, launch: str, ranks: tuple[int, ...], generation: int, error: tuple[str, Cause] | None
+    ) -> None:
+        """A process has ended. `error` has its last words, for groups that it has not made."""
+        self.services.processes.note_exit(launch, ranks, generation)
+        self._passed_on.update({(launch, rank): error for rank in ranks})
 
     def end_messages(self, family: str, ranks: tuple[int, ...], verdict: Verdict) -> None:
         """These ranks will make no more routes of this family."""
@@ -299,8 +308,11 @@ class Node:
         if verdict := self._unmade.verdict_for(summons):
             return verdict
         if ids := self.services.processes.exited(summons.launch, summons.ranks, summons.generation):
-            reason = f"a rank on host {self.site.host} has left: it has exited"
-            return Verdict(reason, departure=Departure.EXITED, cause=Cause("left", ids))
+            error = self._passed_on.get((summons.launch, ids[0]))
+            words, cause = error or ("has left: it has exited", Cause())
+            cause = Cause("left", ids) if cause.kind == "other" else cause
+            reason = f"a rank on host {self.site.host} {words}"
+            return Verdict(reason, departure=Departure.EXITED, cause=cause)
         return None
 
     def _busy_in(self, client: Client) -> str:

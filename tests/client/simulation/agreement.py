@@ -54,7 +54,6 @@ class Node:
                 replace=lambda *_: None,
                 detach=self.detach,
                 gone=self._gone,
-                note_exit=lambda *_: None,
             )
         )
         self.known: list[Generation] = []
@@ -65,6 +64,9 @@ class Node:
 
     def test_contact(self, agent, survivors, silence_s) -> ContactTest:
         return ContactTest(self._agent, self._kernel.processes[agent[1] - 1])
+
+    def note_exit(self, launch, ranks, generation, error) -> None:
+        pass
 
     def end_messages(self, family, ranks, verdict) -> None:
         for rank in ranks:
