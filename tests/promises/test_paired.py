@@ -61,6 +61,21 @@ def test_every_rank_must_finish_once_and_at_one_step():
         assert "not every rank finished" in violations(end=end)[0]
 
 
+SPOILED = {
+    "failed with no fault": {"what": "failure"},
+    "was repeated": shown("computes", 5, 1)[0],
+    "still has ranks": {"what": "moved", "host": "h1", "hosts": ["h0", "h1"]},
+    "not the backup's": {"what": "restored", "saved": "[1]", "got": "[1, 2]"},
+}
+
+
+@pytest.mark.parametrize("words", SPOILED)
+def test_a_chore_with_no_fault_must_cost_only_time(words):
+    harmless = {"what": "episode", "is_harmless": True}
+    assert not violations(harmless, *shown("computes", 6, 1))
+    assert words in violations(harmless, SPOILED[words])[0]
+
+
 @pytest.mark.cluster
 def test_a_short_run_keeps_its_state(tmp_path):
     faults.record(tmp_path, faults=6, seed="1", silence_s=2)

@@ -6,6 +6,7 @@ python -m tests.promises.paired check out/paired
 
 Each testbed has its own job, with two spares and three controllers, and takes its share of the
 faults. Every second one has two ranks on each host. Controllers fail as well, and are not counted.
+With --upkeep, an operator also moves ranks, adds spares, restarts every node and restores backups.
 """
 
 from __future__ import annotations
@@ -17,8 +18,9 @@ from pathlib import Path
 
 import click
 
+from tests.promises.paired import faults as plain
+from tests.promises.paired import upkeep as operated
 from tests.promises.paired.check import longest_stop_s, violations
-from tests.promises.paired.faults import record
 from tests.promises.paired.job import Log
 
 
@@ -33,7 +35,7 @@ def report(folder: Path) -> bool:
         f"checkpoints, {counts['refused']} launches again, and at most "
         f"{longest_stop_s(events):.0f} s between two steps"
     )
-    kinds = Counter(it["kind"] for it in events if it["what"] in ("fault", "outage"))
+    kinds = Counter(it["kind"] for it in events if it["what"] in ("fault", "outage", "chore"))
     click.echo("\n".join(f"  {line}" for line in [dict(sorted(kinds.items())), *found[:5]]))
     return not found
 
@@ -45,7 +47,12 @@ def report(folder: Path) -> bool:
 @click.option("--beds", type=click.IntRange(1), default=1, help="At once. Allow a core for each.")
 @click.option("--seed", default=1)
 @click.option("--silence-s", default=2.0, help="The job's limit on silence.")
-def main(action: str, folder: Path, faults: int, beds: int, seed: int, silence_s: float) -> None:
+@click.option("--upkeep", is_flag=True, help="Single faults, among an operator's chores.")
+def main(
+    action: str, folder: Path, faults: int, beds: int, seed: int, silence_s: float, upkeep: bool
+) -> None:
+    record = operated.record if upkeep else plain.record
+
     def record_one(bed: int) -> None:
         (own := folder.absolute() / f"bed{bed}").mkdir(parents=True)
         record(own, -(-faults // beds), f"{seed} {bed}", silence_s, ranks_per_host=1 + bed % 2)

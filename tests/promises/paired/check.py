@@ -41,11 +41,31 @@ class Holders:
                 self._alone[opposite] = max(each["generation"] for each in self._hosts.values())
 
 
+def spoiled_chores(events: list[Event]) -> Iterator[str]:
+    """An operator's work fails no call and repeats no step, in an episode with no host's fault."""
+    is_harmless, steps = False, {}
+    for event in events:
+        what = event["what"]
+        if what == "episode":
+            is_harmless = event.get("is_harmless", False)
+        elif what == "restored" and event["got"] != event["saved"]:
+            yield f"a job's revisions are not the backup's: {event}"
+        elif what in ("failure", "declined") and is_harmless:
+            yield f"something failed with no fault: {event}"
+        elif what == "moved" and is_harmless and event["host"] in event["hosts"]:
+            yield f"a host still has ranks after its move: {event}"
+        elif what == "computes":
+            if is_harmless and event["step"] != steps.get(event["rank"], -1) + 1:
+                yield f"a step was repeated or skipped with no fault: {event}"
+            steps[event["rank"]] = event["step"]
+
+
 def violations(events: list[Event]) -> Iterator[str]:
     size = next((event["size"] for event in events if event["what"] == "launch"), None)
     if size is None:
         yield "the job was never launched"
         return
+    yield from spoiled_chores(events)
     right, model, holders = [], undisturbed(size), Holders()
     latest = generation = 0
     for event in events:
