@@ -42,9 +42,9 @@ KINDS = "kill", "kill", "pause", "partition", "kill-agent"
 HEARTBEATS_S = 4.0  # after the controllers' start, for a job to reform as usual
 
 
-def train_by_id(rank: Rank, silence_s: float, folder: str) -> None:
-    del os.environ["TIMEWEAVE_LAUNCH"]
-    os.environ.update(TIMEWEAVE_LAUNCH_ID="the id", TIMEWEAVE_DIR=folder)
+def train_by_id(rank: Rank, silence_s: float, folder: str, id_in: str) -> None:
+    del os.environ["TIMEWEAVE_LAUNCH"], os.environ["TIMEWEAVE_LAUNCH_ID"]
+    os.environ.update({id_in: "the id"}, TIMEWEAVE_DIR=folder)
     train(rank, silence_s)
 
 
@@ -62,7 +62,7 @@ class Operator:
         """It ends with a restore from before a reform, after which the job must still finish."""
         self._ask("grant", "ann", "-o", self._grant)
         self._log.note("launch", size=self._size)
-        self._launch("train", hosts=[f"h[0-{HOSTS}]"], spares=1)
+        self._launch("train", "TIMEWEAVE_LAUNCH_ID", hosts=[f"h[0-{HOSTS}]"], spares=1)
         while self._settle() and faults > 0:
             self._add_spares()
             faults -= self._episode()
@@ -152,7 +152,7 @@ class Operator:
         names = self._bed.topology.names[: HOSTS + SPARES]
         for host in (name for name in names if not self._pids(name)):
             self._log.note("chore", kind="add", host=host)
-            self._launch(f"allocation-{len(self._launches)}", hosts=[host])
+            self._launch(f"allocation-{len(self._launches)}", "TIMEWEAVE_SPARE_OF", hosts=[host])
 
         def are_listed() -> bool:
             (launch,) = json.loads(self._ask("launches", "--job", "train") or "")
@@ -161,9 +161,9 @@ class Operator:
         eventually(are_listed, SETTLE_S)
         self._settle()
 
-    def _launch(self, job: str, **where: object) -> None:
+    def _launch(self, job: str, id_in: str, **where: object) -> None:
         options = {"job": job, "stdout": self._out, "stderr": self._out, **where}
-        arguments = self._silence_s, str(self._grant)
+        arguments = self._silence_s, str(self._grant), id_in
         self._launches.append(self._scene.launch(train_by_id, *arguments, **options))
 
     def _pids(self, host: str) -> list[int]:
