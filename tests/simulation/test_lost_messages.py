@@ -3,10 +3,14 @@
 from __future__ import annotations
 
 from collections import Counter
+from dataclasses import replace
 
 import pytest
 
+from benchmarks.clusters import leaf_spine
+from tests.simulation.hashing import HashedHost
 from tests.simulation.job import Controller, Job, Version
+from tests.simulation.network import Host as SimulatedHost
 from tests.simulation.network import Network
 from tests.simulation.test_promises import finish
 from timeweave.model.topology import Host, Link, Switch, Topology
@@ -21,14 +25,20 @@ FEW_ROUND_TRIPS_S = 2 * (limits.REMINDER_S + 2 * ROUND_TRIP_S)  # a tenth of a m
 
 
 def two_planes(block, **options):
-    """Each host has a port on each of two switches. Step STRUCK is about to be called."""
+    """Each host has a port on each of two switches."""
     hosts = tuple(Host(f"h{i}", 1) for i in range(HOSTS))
     links = tuple(Link(h.name, s, 100, ROUND_TRIP_S / 4 * 1e6) for h in hosts for s in "ab")
-    topology = Topology(hosts, links, (Switch("a"), Switch("b")))
+    return about_to_be_struck(Topology(hosts, links, (Switch("a"), Switch("b"))), block, **options)
+
+
+def about_to_be_struck(topology, block, host_type=SimulatedHost, **options):
+    """A job whose step STRUCK is about to be called."""
     workload = Workload(
         topology, "all-to-all", tuple(range(HOSTS)), (1,) * HOSTS, 4 * block * HOSTS
     )
-    network = Network(topology, 1, Controller(Version(plan_fallback(workload)[0], "first")))
+    network = Network(
+        topology, 1, Controller(Version(plan_fallback(workload)[0], "first")), host_type
+    )
     job = Job(network, STRUCK, lambda _: block, **options)
     job.lingers = True
     finish(job)
@@ -98,6 +108,27 @@ def test_so_does_one_of_a_short_step(lost, can_reform, host):
     left = lose_once(job, lost, host)
     assert max(delays_s(job)) < FEW_ROUND_TRIPS_S
     assert not left
+
+
+def test_where_switches_hash_a_member_that_missed_its_release_asks_only_once(monkeypatch):
+    """The release is lost with its copies, and so is the first datagram of each answer."""
+    monkeypatch.setattr(limits, "SHORTCUT_HOSTS", 0)
+    monkeypatch.setattr(compiled, "UNCONFIRMED_BYTES", 1024)
+    job = about_to_be_struck(replace(leaf_spine(3, 2, 2), routing="ecmp"), 1024, HashedHost)
+    network, answers = job.network, dict[int, int]()  # datagrams, by the question's serial
+
+    def drops(sender, message, route):
+        if sender.index == 2 and type(message) is Status and message.step == STRUCK:
+            answers.update({message.serial: 0} if message.asks and message.vote else {})
+        if not is_order(message, True, STRUCK) or network.topology.head[route[-1]] != 2:
+            return False
+        if message.answers in answers:
+            answers[message.answers] += 1
+        return not message.answers or answers.get(message.answers) == 1
+
+    network.drops = drops
+    assert not any(finish(job))
+    assert len(answers) == 1
 
 
 @pytest.mark.parametrize("can_reform", [True, False])

@@ -46,6 +46,7 @@ class Roll:
         }
         self._serials = [0] * len(members)  # of each one's newest status
         self._oldest_proofs = [(-inf, -1)]  # of life, each with its host; -1 for the ranks
+        self._steps = [0] * len(members)  # that each was in, by that status
         self._entered_s = [-inf] * len(members)  # when each was surely in this generation
         self._seen, self._ready = [0] * len(members), [0] * len(members)  # revisions of the table
         self._round_trip_s, self._measured_s = 0.0, -inf
@@ -69,6 +70,7 @@ class Roll:
         if not self._serials[source]:
             self._entered_s[source] = min(arrived_s, self._context.formed_s)
         self._serials[source], self._timeouts_s[source] = status.serial, status.arrival_timeout_s
+        self._steps[source] = status.step
         if status.table_seen > self._seen[source] or status.table_ready > self._ready[source]:
             self.note_table(source, status.table_seen, status.table_ready)
         trouble = status.trouble if status.step >= step else None
@@ -184,7 +186,9 @@ class Roll:
         is_repeat = orders.reminder or orders.answers
         if is_repeat and any(peer.wary_s > now for peer in peers):
             self.wary_s = now + timing.WARY_S
-        is_missed = orders.reminder is Reminder.LACKING and self._context.may_copy
+        # A member that asks about a step which has committed has lost a word on its way.
+        is_behind = orders.answers and any(self._steps[i] <= orders.committed for i in positions)
+        is_missed = (is_behind or orders.reminder is Reminder.LACKING) and self._context.may_copy
         if self.sends_copies or is_missed or (is_repeat and now < self.wary_s):
             ways += [way for peer in peers for way in peer.further_ways()]
         if ways:
