@@ -32,3 +32,16 @@ Copies also cost leases. On four ECMP hosts that shared two cores, late answers 
 (one run each). On four cores, over 99% did. The C should drop orders that only repeat what it knows.
 
 Both were taken up in [paced steps in C](paced-leases.md).
+
+## An answer by one way
+
+On new seeds, 4 of 40 simulated runs still had a commit of 100 to 165 ms after a cut. A trace showed a member that had missed the shortcut's confirmations. Its question went by five ways, but the root was not wary and answered by one.
+That answer was lost, and so was the next, 43 ms later. The third came after 129 ms. A question about a step that has committed shows a loss, so its answer now goes by four ways. Making the root wary instead would have multiplied all of its orders for 2 s.
+
+| Worst step over its bound, uncharged | Before | After |
+|---|---|---|
+| The four runs that showed it | 4.0, 4.0, 5.2, 12.8 | 1.3, 1.4, 1.7, 1.2 |
+| Steps of 40 ms on pods, seeds 721 to 732: the three runs over 1.35 | 3.4, 3.8, 9.9 | 1.3, 1.5, **6.3** |
+| The other nine, and twelve runs of 10 ms on rails | 1.09 to 1.34 | 1.09 to 1.34 |
+
+The cause of the 6.3 (seed 727) has not been traced.
