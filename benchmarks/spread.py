@@ -40,24 +40,32 @@ def _rank(number: int, size: int, folder: Path, start_s: float, steps: int, log:
     def say(event: str, began_s: float, text: str = "") -> None:
         os.write(log, json.dumps([event, began_s, time.time(), text[:200]]).encode() + b"\n")
 
+    def begin(call: str, outcome: str = "") -> None:
+        """End the rank's present wait, and name its next."""
+        nonlocal doing, began_s
+        if doing:
+            say(f"failed {doing}" if outcome else doing, began_s, outcome)
+        doing, began_s = call, time.time()
+
     def compute(group: Group, state: State) -> None:
         if group.generation not in subgroups:
-            say(f"generation {group.generation}", start_s, f"{group.size} hosts")
+            begin(f"subgroup {group.generation}")
+            say(f"generation {group.generation}", began_s, f"{group.size} hosts")
             stride = -(-group.size // GROUP_HOSTS)
             subgroups[group.generation] = group.subgroup(
                 range(group.rank % stride, group.size, stride)
             )
+        begin("")
         near, name = subgroups[group.generation], f"{group.generation}.{state.step}"
         assert near is not None
         sent = [_block(state.step, near.rank, peer) for peer in range(near.size)]
         due = [_block(state.step, peer, near.rank) for peer in range(near.size)]
         out, total = np.empty(sum(map(len, due)), np.uint8), np.zeros(1, np.int64)
-        began_s = time.time()
+        begin(f"all-to-all {name}")
         near.all_to_all(out, np.concatenate(sent), [*map(len, due)], [*map(len, sent)])
-        say(f"all-to-all {name}", began_s)
-        began_s = time.time()
+        begin(f"all-reduce {name}")
         group.all_reduce(total, np.array([group.rank + state.step]))
-        say(f"all-reduce {name}", began_s)
+        begin(f"commit {name}")
         if (out != np.concatenate(due)).any() or total != sum(
             range(group.size)
         ) + group.size * state.step:
@@ -65,13 +73,14 @@ def _rank(number: int, size: int, folder: Path, start_s: float, steps: int, log:
 
     subgroups: dict[int, Group | None] = {}
     time.sleep(max(start_s - time.time(), 0))
+    doing, began_s = "connect", time.time()
     try:
         run(
             State(replicated={}),
             compute,
-            lambda state, result: None,
+            lambda state, result: begin(""),
             steps=steps,
-            on_failure=lambda error: say(f"error {max(subgroups, default=0)}", start_s, str(error)),
+            on_failure=lambda error: begin(f"reform {max(subgroups, default=0)}", str(error)),
             state_dir=folder,
             host=f"h{number}",
             ranks=[number],
@@ -80,7 +89,8 @@ def _rank(number: int, size: int, folder: Path, start_s: float, steps: int, log:
             launch=str(int(start_s)),
         )
     except Exception as error:
-        say("failed", start_s, repr(error))
+        doing = doing or "run"
+        begin("", repr(error))
     os._exit(0)
 
 
@@ -143,7 +153,10 @@ def machine(
 @main.command()
 @click.argument("files", type=PATH, nargs=-1)
 def report(files: tuple[Path, ...]) -> None:
-    """For each event: how many ranks saw it, when, and how long after the last had begun it."""
+    """For each event: how many ranks saw it, when, and how long it took.
+
+    *Took* counts from when the last rank began it. *Longest* is the longest wait of any one rank.
+    """
     events = defaultdict(list)
     for line in (line for file in files for line in file.read_text().splitlines()):
         event, *rest = json.loads(line)
@@ -153,7 +166,8 @@ def report(files: tuple[Path, ...]) -> None:
     for event, rows in sorted(events.items(), key=lambda item: max(row[1] for row in item[1])):
         began_s, ended_s, texts = zip(*rows, strict=True)
         times = f"at {min(ended_s) - start_s:7.2f} to {max(ended_s) - start_s:7.2f} s"
-        took = f"took {max(ended_s) - max(began_s):7.3f} s"
+        longest_s = max(row[1] - row[0] for row in rows)
+        took = f"took {max(ended_s) - max(began_s):7.3f} s, longest {longest_s:7.3f} s"
         click.echo(f"{event:24} {len(rows):5} ranks, {times}, {took}  {texts[0]}")
 
 
