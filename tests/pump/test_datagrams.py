@@ -12,6 +12,7 @@ from timeweave.pump.tables import RECEIVE, SEND, Flags
 SIZE, FRAME_BYTES, PORTS, HEAD_BYTES = 1 << 20, 100_000, 16, 48
 PIECE_NUMBER = slice(36, 38)  # in a head
 LATENCY_S, RATE = 0.01, 1e8  # a turn of the rig is half of that latency
+SCOUTS_PER_S = 64  # that time adds to a host's budget
 
 
 class Sprayer(Host):
@@ -236,3 +237,46 @@ def test_silent_hosts_share_one_budget_of_scouts():
             rig.turn()
         scouts = Counter(burst.lane[0] for burst in near.sent if not has_payload(burst))
         assert len(scouts) == 40 and sum(scouts.values()) < 1200
+
+
+def run_for(rig, span_s):
+    until_s = rig.now_s + span_s
+    rig.until(lambda: rig.now_s >= until_s)
+
+
+@pytest.fixture
+def spent():
+    """A host whose 80 peers have been silent for so long that its budget of scouts is spent."""
+    with Rig(81, threads=0) as rig:
+        near, *_ = (Sprayer(rig, number) for number in range(81))
+        near.carry = lambda burst: []
+        for host in range(1, 81):
+            near.start(stream(SEND, host, 1024, 1024), [noise(1024, 0)], [near.path(host)], host)
+        run_for(rig, 3)
+        yield near
+
+
+def scouts_in(near, span_s):
+    """By peer."""
+    near.sent.clear()
+    run_for(near.rig, span_s)
+    return Counter(burst.lane[0] for burst in near.sent if not has_payload(burst))
+
+
+def test_once_the_budget_is_spent_silent_hosts_take_turns_at_what_time_adds(spent):
+    scouts = scouts_in(spent, 4)
+    assert scouts.total() <= 4 * SCOUTS_PER_S + 2
+    assert len(scouts) == 80 and max(scouts.values()) <= min(scouts.values()) + 1
+
+
+def test_late_echoes_earn_no_scouts(spent):
+    held = {burst.lane[0]: burst for burst in reversed(spent.sent) if not has_payload(burst)}
+    for host in range(1, 21):
+        spent.rig.hosts[host].pump.push_burst(lane_to(0), held[host].data)
+    scouts = scouts_in(spent, 1)
+    assert sum(scouts[host] for host in range(21, 81)) <= SCOUTS_PER_S + 2
+
+
+def test_hosts_that_answer_again_pay_for_finding_the_others(spent):
+    spent.carry = lambda burst: [burst.data]
+    assert len(scouts_in(spent, 0.3)) == 80  # a gap between volleys, where time alone needs 1.25 s

@@ -67,6 +67,8 @@ class Line:
         self, names: Sequence[str], hosts: int, slow: Mapping[int, float], now: float
     ) -> None:
         """Choose the coordinator and the way for the next report, one of so many `hosts`'."""
+        if self._fabric.table.host_count > GATHER_FROM:  # other groups' hosts seek it too
+            hosts = self._fabric.table.host_count
         if hashes := not self._fabric.knows_routes:  # time in which it sought no way
             self._asked_s += max(now - self._reported_s - MOST_PATIENCE_S, 0)
         self._reported_s = now

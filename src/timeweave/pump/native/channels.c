@@ -323,19 +323,39 @@ void channel_hear(Pump *pump, Channel *channel, double now_s) {
     if (channel->silent_s) end_silence(pump, channel);
 }
 
-static void call_out(Pump *pump, Channel *channel, double now_s) {
+/* False if it must wait for the host's budget of scouts. */
+static bool call_out(Pump *pump, Channel *channel, double now_s) {
     Connection *connection = channel->connection;
     for (uint32_t number = channel->oldest, end = channel->next; number != end; number++) {
         Message *message = message_of(channel, number);
         if (message && !message_is_wanted(pump, message)) message_end(pump, message);
     }
-    if (!channel_owes(channel) && list_empty(&connection->sends) && list_empty(&connection->out)) return end_silence(pump, channel);
-    if (now_s > channel->silent_s + STUCK_S) return connection_break(pump, connection, ETIMEDOUT);
+    if (!channel_owes(channel) && list_empty(&connection->sends) && list_empty(&connection->out)) return end_silence(pump, channel), true;
+    if (now_s > channel->silent_s + STUCK_S) return connection_break(pump, connection, ETIMEDOUT), true;
     if (now_s > channel->silent_s + MASKED_S) channel->free_s = now_s + STUCK_S;
-    ways_scout(pump, channel, (int)(pump->spray->wary_s && now_s < channel->silent_s + MASKED_S ? WARY_VOLLEY : SILENT_SCOUTS));
     double gap_s = fmin(SILENT_SHARE * (now_s - channel->silent_s), MOST_VOLLEY_GAP_S);
-    channel->volley_s = now_s + fmax(gap_s, delay_patience_s(pump->spray, channel, &pump->spray->prompt, 0));
+    channel->gap_s = fmax(gap_s, delay_patience_s(pump->spray, channel, &pump->spray->prompt, 0));
+    if (now_s > channel->silent_s + TURN_S && ways_budget(pump, 0) < 1) return false;
+    ways_scout(pump, channel, (int)(pump->spray->wary_s && now_s < channel->silent_s + MASKED_S ? WARY_VOLLEY : SILENT_SCOUTS));
+    channel->volley_s = now_s + channel->gap_s;
     pump->spray->volley_s = fmin(pump->spray->volley_s, channel->volley_s);
+    return true;
+}
+
+/* Channels that find the budget spent go to the front, so that all have turns. */
+static void call_out_all(Pump *pump, double now_s) {
+    Spray *spray = pump->spray;
+    Node *waiting = &spray->silent; /* the last of those */
+    spray->volley_s = INFINITY;
+    EACH(node, &spray->silent) {
+        Channel *channel = OWNER(node, Channel, silent);
+        if (now_s < channel->volley_s) {
+            spray->volley_s = fmin(spray->volley_s, channel->volley_s);
+        } else if (!call_out(pump, channel, now_s)) {
+            if (waiting->next != node) list_put(waiting->next, node);
+            waiting = node, spray->volley_s = fmin(spray->volley_s, now_s + TURN_S);
+        }
+    }
 }
 
 /* Nothing says that a sender has gone, or has given a message up. */
@@ -358,14 +378,7 @@ static void sweep(Pump *pump, double now_s) {
 
 double channels_look(Pump *pump, double now_s) {
     Spray *spray = pump->spray;
-    if (now_s >= spray->volley_s) {
-        spray->volley_s = INFINITY;
-        EACH(node, &spray->silent) {
-            Channel *channel = OWNER(node, Channel, silent);
-            if (now_s >= channel->volley_s) call_out(pump, channel, now_s);
-            else spray->volley_s = fmin(spray->volley_s, channel->volley_s);
-        }
-    }
+    if (now_s >= spray->volley_s) call_out_all(pump, now_s);
     if (now_s >= spray->sweep_s) sweep(pump, now_s), spray->sweep_s = now_s + STUCK_S;
     return fmin(spray->volley_s, spray->partial_count ? spray->sweep_s : INFINITY);
 }

@@ -105,8 +105,9 @@
 #define MOST_SCOUTS 384.0      /* that it saves up. Half are kept for losses and silences */
 #define SCOUTS_PER_S 64.0      /* that it gets in any case */
 #define BYTES_A_SCOUT 4096.0   /* that are answered, for one more */
-#define FINDERS_SCOUTS 8.0     /* for an echo that ends a silence, so that a search which finds ways pays for itself */
-#define VOLLEY_SHARE (1 / 24.0) /* of the budget, that one volley may take. It always has one scout */
+#define FINDERS_SCOUTS 8.0     /* for an echo that ends a silence in time, so that a search which finds ways pays for itself */
+#define VOLLEY_SHARE (1 / 24.0) /* of the budget, that one volley may take */
+#define TURN_S (1 / SCOUTS_PER_S) /* Once it is spent, silent hosts take turns. A silence this short gets a scout anyway: fast links' steps are no longer */
 
 /* Dead ways, and silent hosts. */
 #define DEAD_PROBES 2.0        /* by a lost way that go unanswered while its host is heard, after which it is dead */
@@ -200,6 +201,7 @@ struct Channel {
     int64_t unsent_bytes;
     double heard_s, trip_s;
     double silent_s, volley_s; /* since when it has answered nothing, or 0; and when its next scouts leave */
+    double gap_s;              /* between its volleys. An echo that takes longer shows a late host, and no new way */
     Node silent;               /* among the pump's */
     Node parked, waiting;      /* meanwhile: its Units that are overdue, and its Messages that have not left */
     /* Its ways. */

@@ -288,7 +288,8 @@ void unit_hear(Pump *pump, const Receipt *receipt, double arrived_s) {
     Channel *channel = channel_named(pump, receipt->label.channel, false);
     if (!channel) return;
     double now_s = clock_s(pump);
-    if (receipt->label.kind == ECHO && channel->silent_s) ways_budget(pump, FINDERS_SCOUTS);
+    bool is_in_time = (int32_t)(ticks(arrived_s) - receipt->label.stamp) * STAMP_S < fmax(channel->gap_s, TURN_S);
+    if (receipt->label.kind == ECHO && channel->silent_s && is_in_time) ways_budget(pump, FINDERS_SCOUTS);
     channel_hear(pump, channel, now_s);
     if (receipt->label.kind == ECHO) return ways_echoed(pump, channel, receipt, arrived_s);
     Message *message = message_of(channel, receipt->label.message);
