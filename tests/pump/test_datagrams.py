@@ -280,3 +280,25 @@ def test_late_echoes_earn_no_scouts(spent):
 def test_hosts_that_answer_again_pay_for_finding_the_others(spent):
     spent.carry = lambda burst: [burst.data]
     assert len(scouts_in(spent, 0.3)) == 80  # a gap between volleys, where time alone needs 1.25 s
+
+
+def test_a_host_that_has_long_been_silent_gets_single_scouts(rig):
+    """All of its senders are calling it, and each has budget to spare."""
+    near = rig.hosts[0]
+    near.carry = lambda burst: []
+    start(rig)
+    run_for(rig, 2)
+    assert 6 <= scouts_in(near, 2).total() <= 9
+
+
+def test_so_does_one_that_has_said_that_it_is_behind(rig, monkeypatch):
+    near, far = rig.hosts[:2]
+    start(rig)
+    with monkeypatch.context() as paused:
+        paused.setattr(far, "output", lambda handle: None)
+        run_for(rig, 0.02)
+        near.carry = lambda burst: []
+        run_for(rig, 0.3)
+    far.output(0)
+    run_for(rig, 0.3)
+    assert 2 <= scouts_in(near, 0.75).total() <= 4

@@ -333,10 +333,13 @@ static bool call_out(Pump *pump, Channel *channel, double now_s) {
     if (!channel_owes(channel) && list_empty(&connection->sends) && list_empty(&connection->out)) return end_silence(pump, channel), true;
     if (now_s > channel->silent_s + STUCK_S) return connection_break(pump, connection, ETIMEDOUT), true;
     if (now_s > channel->silent_s + MASKED_S) channel->free_s = now_s + STUCK_S;
-    double gap_s = fmin(SILENT_SHARE * (now_s - channel->silent_s), MOST_VOLLEY_GAP_S);
-    channel->gap_s = fmax(gap_s, delay_patience_s(pump->spray, channel, &pump->spray->prompt, 0));
-    if (now_s > channel->silent_s + TURN_S && ways_budget(pump, 0) < 1) return false;
-    ways_scout(pump, channel, (int)(pump->spray->wary_s && now_s < channel->silent_s + MASKED_S ? WARY_VOLLEY : SILENT_SCOUTS));
+    double for_s = now_s - channel->silent_s, patience_s = delay_patience_s(pump->spray, channel, &pump->spray->prompt, 0);
+    bool is_behind = channel->held_s > TURN_S;
+    channel->gap_s = fmax(fmin(fmax(SILENT_SHARE * for_s, is_behind * channel->held_s), MOST_VOLLEY_GAP_S), patience_s);
+    if (for_s > TURN_S && ways_budget(pump, 0) < 1) return false;
+    /* No other way helps if the host itself is at fault, and all of its senders are calling it. */
+    if (is_behind || for_s > fmax(MINDED_S, SEARCH_PATIENCES * patience_s)) ways_scout(pump, channel, 1);
+    else ways_scout(pump, channel, (int)(pump->spray->wary_s && for_s < MASKED_S ? WARY_VOLLEY : SILENT_SCOUTS));
     channel->volley_s = now_s + channel->gap_s;
     pump->spray->volley_s = fmin(pump->spray->volley_s, channel->volley_s);
     return true;

@@ -107,7 +107,7 @@
 #define BYTES_A_SCOUT 4096.0   /* that are answered, for one more */
 #define FINDERS_SCOUTS 8.0     /* for an echo that ends a silence in time, so that a search which finds ways pays for itself */
 #define VOLLEY_SHARE (1 / 24.0) /* of the budget, that one volley may take */
-#define TURN_S (1 / SCOUTS_PER_S) /* Once it is spent, silent hosts take turns. A silence this short gets a scout anyway: fast links' steps are no longer */
+#define TURN_S (1 / SCOUTS_PER_S) /* of a silent host, once it is spent. A shorter silence or lateness is ignored: a fast step is no longer */
 
 /* Dead ways, and silent hosts. */
 #define DEAD_PROBES 2.0        /* by a lost way that go unanswered while its host is heard, after which it is dead */
@@ -118,6 +118,7 @@
 #define WARY_SCOUTS 32.0       /* among so many */
 #define WARY_VOLLEY 16.0       /* scouts, so that one nearly always gets through a fabric that has lost half of its spines */
 #define SILENT_SCOUTS 4.0      /* in each volley at a host that answers nothing */
+#define SEARCH_PATIENCES 8.0   /* of silence, and MINDED_S, after which a volley is one scout */
 #define SILENT_SHARE 0.25      /* of its silence, between volleys */
 #define MOST_VOLLEY_GAP_S 0.25 /* by which a host that is back is found */
 #define MINDED_S 1.0           /* in which no piece has come through, after which Python may try other paths */
@@ -200,6 +201,7 @@ struct Channel {
     uint32_t oldest, next, mask;
     int64_t unsent_bytes;
     double heard_s, trip_s;
+    double held_s;             /* for which its host let the latest piece or scout wait */
     double silent_s, volley_s; /* since when it has answered nothing, or 0; and when its next scouts leave */
     double gap_s;              /* between its volleys. An echo that takes longer shows a late host, and no new way */
     Node silent;               /* among the pump's */

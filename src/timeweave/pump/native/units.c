@@ -290,6 +290,7 @@ void unit_hear(Pump *pump, const Receipt *receipt, double arrived_s) {
     double now_s = clock_s(pump);
     bool is_in_time = (int32_t)(ticks(arrived_s) - receipt->label.stamp) * STAMP_S < fmax(channel->gap_s, TURN_S);
     if (receipt->label.kind == ECHO && channel->silent_s && is_in_time) ways_budget(pump, FINDERS_SCOUTS);
+    if (receipt->label.kind == ECHO || receipt->label.count) channel->held_s = receipt->held_s;
     channel_hear(pump, channel, now_s);
     if (receipt->label.kind == ECHO) return ways_echoed(pump, channel, receipt, arrived_s);
     Message *message = message_of(channel, receipt->label.message);
