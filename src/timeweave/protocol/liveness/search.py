@@ -89,7 +89,8 @@ class WaySearch:
         return self._trip != before
 
     def unanswered(self, survivors: Collection[str]) -> None:
-        """Neither way has worked."""
+        """Neither way has worked. With no `survivors` named, all hosts may be seeking that one."""
+        hosts = len(survivors) or self._site.fabric.table.host_count
         now, sender, tried = self._site.world.now(), self._sender, self.spare
         for trip in (tried,) if self._tries else (self.trip, tried):
             search = Search(self._target, False)
@@ -99,14 +100,14 @@ class WaySearch:
         if not tried.out:
             return
         if not self._site.fabric.knows_routes:
-            sender.scouts.volley(self._target, self._find, len(survivors))
+            sender.scouts.volley(self._target, self._find, hosts)
             return
         sender.scouts.follow(self._target)
         if self._tries >= TRACED_TRIES:
             if tried.relays:
                 sender.scouts.trace(self._target, self._find)
             if self._has_many_ways:
-                sender.scouts.volley(self._target, self._find, len(survivors))
+                sender.scouts.volley(self._target, self._find, hosts)
 
     @property
     def _has_many_ways(self) -> bool:
