@@ -242,4 +242,49 @@ Healthy ports were reported dead or slow for a moment in most runs, up to 14 at 
 **Only in part.** In one run of 1eeda16e, on sixteen fresh machines, the job connected in 7 s. Its all-to-alls took 0.6 to 4.0 s, one machine sent 5,000 scouts for 12,000 packets of data, and the next good all-reduce came 15 s after a host was killed.
 But the third step after that stalled, 5 s before the next fault. One machine's packets rose to 85,000 a second, and its tunnel to another stopped answering. A machine was then killed. The reform came 39 s later and left out five live hosts,
 and no good step had followed when the run ended, 6 s after that. No byte was wrong. We did not capture the packets of that storm, so we cannot say whether they were scouts or the searches for silent peers, which have no common budget.
-Left to try: one budget for all that a host sends to find ways.
+
+## The storm
+
+**It was the pump's scouts, and not the searches.** We counted each kind of packet, first in the protocol's simulation, with 64 hosts behind each queue of 20,000 packets a second.
+On 1,024 hosts a storm's worst second had 660 of the pump's scouts for each host, beside 33 pieces of data, and under 20 pings and scouts of searches. One budget for the searches, our first plan, would have changed little.
+
+**The question.** That simulation has no shortage of processor time. Are scouts also what real machines send in a storm, and do the mends end it there? The same sixteen machines can answer that, with a count of each kind of packet.
+
+They are. Four faults fed it, and each has a test that failed before its mend.
+
+| Fault | Mend | Its test, before and after |
+|---|---|---|
+| The budget did not bind. Every volley had one scout even when the budget was spent, and every echo earned eight, however late | Silent peers take turns at what time adds. Only an echo that comes before the next volley earns any | 80 silent peers got 314 scouts a second, and now 64 |
+| **A sender's budget cannot protect a receiver.** If one machine is slow, each other host has only two silent peers, and budget to spare | A host gets single scouts once it has been silent for 1 s, or if its last reply had waited 16 ms in that host | A silent peer got 16 a second from each sender, and now 4 |
+| A wide reform names no hosts, so each host sent the anchor volleys of 12, as if it were alone | Such a volley is sized for all of the cluster's hosts | 12 scouts, and now 2 |
+| Volleys at a coordinator were sized by the sender's group of 32, though all 1,024 hosts seek that coordinator | The same | The same |
+
+Each row below is one run, in this order, on one set of sixteen machines. The controller had 4 cores. *Starved* means that busy loops took two of one machine's four cores, from 20 s to 50 s.
+That machine's speed varied: before the loops began it was 17%, 42% and 7% idle in the last three runs. So the rows show kinds of behaviour, and their times do not compare well. The packet counter also took some of each machine.
+
+| Code | Starved | Packets a second into that machine: mean, peak | Outcome |
+|---|---|---|---|
+| Before | No | | No lasting storm. Steps took 2.0 s. The worst second had 47,000 packets from one machine, of which 75% were scouts and echoes |
+| With the first and fourth mends | No | **52,000, 90,000** | **The storm, with no fault.** All senders kept to their budgets, and one machine had no idle time. The first step failed after 29.4 s at most |
+| With the second, too | Yes | 7,800, 16,000 | 11 steps in those 30 s, and no call over 6.3 s. After a host was killed **the reform took 14 s** |
+| Before | Yes | 13,000, 36,000 | 4 steps in those 30 s, and a call of 14.4 s |
+| All four | Yes | 9,300, 28,000 | No storm, but **a step failed,** since two agents of the starved machine were silent for 20 s. The reform kept all 1,024 hosts |
+
+The last run connected in 4.7 s. Its steps took about 2 s once the slow machine was gone. Its three reforms took 7.0 to 8.1 s from the last rank's error, and left out no live host; the first run's two had taken 4.2 and 6.4 s.
+The next good all-reduce came 20 s after a host was killed, and 19 s after a machine was. Of its 81,545 calls the longest took 21.8 s, and no call of any run passed 30 s. No byte was wrong.
+In about 190 s, a usual agent used 4 core-seconds and 47 MiB, the root of all hosts 44 and 70 MiB, and the controller 94 and 209 MiB. `benchmarks.spread report` now gives each call's longest wait.
+
+**Why a reform left out live hosts.** In the reform of 14 s, the anchor's machine got up to 25,000 scouts a second to relay, beside 4,000 pings, and at first it answered under a tenth of the pings. With the third mend there was no such flood.
+A host that gets no answer for 4 s is left out. In simulation, a loss of 25% at the anchor's machine failed none of 959 hosts, 50% failed 4, and 75% failed 247. That fits the five hosts, but we have no record of their answers.
+Smaller volleys cost a little: with the path from one machine to the anchor's dead, the last host found a way in the fourth second and not the second. With 25% lost as well, one host failed, where none had.
+
+**Ordinary faults.** With the first mend, simulated steps of 48 and 128 hosts under a dead spine or a cut uplink were within 0.01 of before, or better. The later mends were checked by the simulated tests alone.
+
+**Wrong guesses.**
+
+- *A budget that binds would be enough.* The simulation had already shown one machine kept full by everybody's scouts, and we ran the real machines before we heeded it.
+- *The budget could bind at once.* Steps of 15 ms spend it in milliseconds, and a turn comes only every 16 ms. A test of such steps failed. So silences and lateness under 16 ms are ignored, and those steps are as they were.
+- *Volleys could wait for the peer's last round trip.* That changed nothing in a first step, which has measured none.
+
+**Left to try.** A host still spends the 384 scouts that it has saved in the first second of a slow step. A host that has stood still echoes every scout that waited for it, which made one machine send 74,000 packets in a second; it could skip the old ones.
+The root of 1,024 hosts sends up to 19,000 orders in a second, which is all that such a tunnel carries.
