@@ -6,6 +6,7 @@
 
 The controllers are real. Threads stand in for the groups' roots, and each fetches one host's slice
 of every version that it is given. With `--all-slices` they fetch those of all its hosts.
+Without `groups --agents` no host has an agent, so none relays as a guest of another's group.
 """
 
 from __future__ import annotations
@@ -17,12 +18,13 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import click
 import numpy as np
 
+from benchmarks.scripted_agents import scripted_agents
 from benchmarks.service import LocalService, Root, Service
 from timeweave.control.state.demands import request_for
 from timeweave.errors import TimeweaveError
@@ -153,11 +155,12 @@ class Scene:
         rate = self.topology.rate * np.where(self.factors > 0, self.factors, 1e-12)
         topology = self.topology.with_rates(rate)
         now = [dataclasses.replace(each, topology=topology) for each in workloads]
-        ratio = self.busy_s().max() / tightest_cut(now, divisions(now[0])).time_s
+        fullest_s = self.busy_s().max()
+        ratio = fullest_s / tightest_cut(now, divisions(now[0])).time_s
         fallbacks = sum(it.main.fallback for it in self.followers)
         click.echo(
-            f"  fullest link {ratio:.3f} of the tightest cut, {fallbacks} fallbacks; "
-            f"controllers have used {self.service.processor_s():.1f} s"
+            f"  fullest link {fullest_s * 1e3:.1f} ms, {ratio:.3f} of the tightest cut, "
+            f"{fallbacks} fallbacks; controllers have used {self.service.processor_s():.1f} s"
         )
 
     def _wait(self, is_done: Callable[[Follower], bool]) -> None:
@@ -212,7 +215,8 @@ def command(function: Callable[..., None]) -> click.Command:
 @click.option("--over-s", default=1.0, help="The groups ask at random times within this.")
 @click.option("--dispatch", is_flag=True, help="Its all-to-alls are dispatches of tokens.")
 @click.option("--short/--no-short", default=True, help="Groups also make short calls.")
-def groups(folder, controllers, all_slices, logs, submit, over_s, dispatch, short) -> None:
+@click.option("--agents", is_flag=True, help="Every host has a scripted agent.")
+def groups(folder, controllers, all_slices, logs, submit, over_s, dispatch, short, agents) -> None:
     """Each group asks for its call's schedule, and for the one that short calls take.
 
     The twins of a submitted job are given the same versions, so one thread stands for them.
@@ -234,7 +238,10 @@ def groups(folder, controllers, all_slices, logs, submit, over_s, dispatch, shor
 
     calls = list(map(as_run, mix.workloads))
     distinct, copies, _ = twins_of(calls) if submit else (calls, [1] * len(calls), None)
-    with scene_on(mix.topology, controllers, logs) as scene:
+    with scene_on(mix.topology, controllers, logs) as scene, ExitStack() as stack:
+        if agents:
+            idle = {host.name: range(0) for host in mix.topology.hosts}
+            stack.enter_context(scripted_agents(scene.service.state.path, idle, 2)).order("start")
         if submit:
             began_s = time.monotonic()
             job = scene.service.call(
