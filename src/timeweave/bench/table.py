@@ -70,10 +70,17 @@ def sweep_tables(runs: Sequence[tuple[Workload, Result]]) -> str:
         *plain, time_us, algbw, busbw = nccl_columns(workload, result).values()
         speeds = _number(time_us, ".0f"), _number(algbw, ".3g"), _number(busbw, ".3g")
         first.append((result.sender, *map(str, plain), *speeds, str(result.wrong_bytes)))
-    return f"{align(first)}\n\n{spread_table([result for _, result in runs])}"
+    second = _spread_rows([result for _, result in runs])
+    if len({row[1] for row in first[2:]}) > 1:
+        second = [(*own[:2], *row[1:]) for own, row in zip(first, second, strict=True)]
+    return f"{align(first)}\n\n{align(second)}"
 
 
 def spread_table(results: Sequence[Result]) -> str:
+    return align(_spread_rows(results))
+
+
+def _spread_rows(results: Sequence[Result]) -> list[Sequence[str]]:
     rows: list[Sequence[str]] = [("sender", *HEADINGS[1]), ("", *UNITS[1])]
     for result in results:
         time_s, ratio = result.time_s, result.ratio
@@ -87,7 +94,7 @@ def spread_table(results: Sequence[Result]) -> str:
                 *map(str, (result.completed_steps, result.failed_steps, result.repeated_steps)),
             )
         )
-    return align(rows)
+    return rows
 
 
 def costs(result: Result) -> str:

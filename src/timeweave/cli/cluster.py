@@ -33,7 +33,8 @@ def get(service: Service, measured: bool) -> None:
     from timeweave.cli import live_topology
 
     live = live_topology.fetch(service)
-    click.echo(live_topology.measured(live).to_json() if measured else bytes(live.topology))
+    text = live_topology.measured(live).to_json() if measured else bytes(live.topology)
+    click.echo(msgspec.json.format(text, indent=1))
 
 
 @topology.command()

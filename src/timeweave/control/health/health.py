@@ -127,7 +127,7 @@ class Health:
         moves = Moves(self._moves, record)
         leaving, shunned = {*hosts, *moves.leaving(self._now())}, moves.shunned(self._now())
         if not spares:
-            return "it has no spare. Only a job under run() or Job can: see docs/elastic.md#spares"
+            return "it has no spare. Add one under run() or Job: see docs/elastic.md#adding-a-spare"
         if not record.membership.members[1:]:
             return "it has one host, and another must stay to hand the state over"
         well = {h: n for h, n in spares.items() if not (h in shunned or self._is_unwell(h))}
