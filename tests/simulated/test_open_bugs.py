@@ -6,6 +6,7 @@ Each test tries several seeds, and ends at the first that fails.
 from dataclasses import replace
 from functools import partial
 from itertools import count
+from pathlib import Path
 
 from benchmarks import clusters, switches
 from benchmarks.simulated import Scene, ranks, simulate
@@ -14,6 +15,8 @@ from tests.simulated import test_long_links, test_training_mix
 from tests.simulation.job import require
 from timeweave.model.faults import Fault
 from timeweave.model.topology import Host, Link, Switch, Topology
+from timeweave.model.topology_file import load_topology
+from timeweave.model.workload import Workload
 
 WORST = 1.3  # times the bound
 ADAPTED = 1 + 2 + switches.ADAPTING_STEPS  # the first such step, after a fault in step 2
@@ -66,6 +69,32 @@ def test_an_uplink_at_a_tenth_between_two_leaves_is_rated_so():
     for steps in runs(Scene(job, 6, [fault], slowdown=3000)):
         rated = {factor for step in steps for factor in step.reported.values()}
         require(rated and all(0.05 < each < 0.2 for each in rated), f"it was rated at {rated}")
+
+
+def small_calls_beside_a_slow_host(slowdown):
+    """Six hosts exchange 64 KiB a pair, and both ports of one fall to a tenth."""
+    topology = load_topology(Path(__file__).parents[2] / "examples/small/topology.yaml")
+    hosts = tuple(topology.index[f"r{rack}s{server}"] for rack in range(3) for server in range(2))
+    job = Workload(topology, "all-to-all", hosts, (1,) * len(hosts), 384 << 10)
+    fault = Fault("slow-host", 20, host="r1s0", factor=0.1, expect="complete")
+    return runs(Scene(job, 120, [fault], slowdown=slowdown, gap_s=0.015))
+
+
+@still_open("a step's first frames meet no queue, and short ones look quick", "were rated")
+def test_a_slow_hosts_ports_stay_rated_slow_under_small_calls():
+    for steps in small_calls_beside_a_slow_host(100):
+        for step in steps[-40:]:
+            slow = {link for link, factor in step.reported.items() if factor < 0.5}
+            require(
+                slow == set(step.true), f"in step {step.step}, links were rated {step.reported}"
+            )
+
+
+@still_open("answers wait in the slow port's queue, which is taken for silence", "called dead")
+def test_a_slow_hosts_cables_are_not_called_dead_under_small_calls():
+    for steps in small_calls_beside_a_slow_host(1000):
+        dead = {link for step in steps for link, factor in step.reported.items() if not factor}
+        require(not dead, f"{sorted(dead)} were called dead")
 
 
 def test_agents_that_are_short_of_processor_time_get_no_healthy_link_rated_slow():
