@@ -27,13 +27,13 @@ def version() -> Version:
     return Version(plan_fallback(workload)[0], "planned")
 
 
-def step_after_the_cuts(seed: int, host: str = "r0s0") -> Job:
+def step_after_the_cuts(seed: int, healthy_steps: int = 1, skew_s: float = 0.3) -> Job:
     topology = version().schedule.workload.topology
     network = Network(topology, seed, Controller(version()))
-    job = Job(network, 2, lambda _: 2, skew_s=0.3)
-    cuts = {(host, "leaf0a"), *(("leaf0b", spine) for spine in SPINES)}
+    job = Job(network, healthy_steps + 1, lambda _: 2, skew_s=skew_s)
+    cuts = {("r0s0", "leaf0a"), *(("leaf0b", spine) for spine in SPINES)}
     try:
-        network.run(60, lambda: all(client.number for client in job.clients))
+        network.run(60, lambda: all(it.number >= healthy_steps for it in job.clients))
         for cable, link in enumerate(topology.links):
             if (link.tail, link.head) in cuts:
                 network.factor[2 * cable : 2 * cable + 2] = 0, 0
@@ -48,3 +48,8 @@ def test_the_way_round_is_found_with_time_to_spare(seed):
     job = step_after_the_cuts(seed)
     assert not any(client.failure for client in job.clients)
     assert job.steps[1].duration_s < 10
+
+
+def test_a_sender_that_keeps_trying_direct_paths_takes_the_way_of_its_scouts():
+    job = step_after_the_cuts(0, healthy_steps=3, skew_s=1.0)
+    assert not any(client.failure for client in job.clients)

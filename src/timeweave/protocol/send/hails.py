@@ -82,8 +82,10 @@ class Hails:
             aim, doubts = (int(peers[place]), hailed.count), penalties()
             find = partial(dealer.choices.find, *aim)
             likeliest = (hailed.count % 2 and within(*aim, doubts)) or find(doubts)
-            if likeliest and paths.fabric.knows_routes and paths.fabric.describe(likeliest).relays:
-                likeliest = self._scouted(search, dealer.choices, find, now) or likeliest
+            if likeliest and paths.fabric.knows_routes:
+                proof = self._scouts.proof(search.target, now - SILENCE_S)
+                if proof or paths.fabric.describe(likeliest).relays:
+                    likeliest = self._scouted(search, dealer.choices, find, now) or likeliest
             prices = suspects.exploring(search, self._random, since_s)
             # One may have failed by chance.
             failed = suspects.failed_paths(search) if hailed.count % 2 else ()
