@@ -79,3 +79,8 @@ and the longest history 480 s, which is near pytest's limit of 600. It takes 346
 The simulations then got 18 of the 32 cores in place of 16. Two runs took 1,159 and 1,222 s, of which 236 and 220 s set up.
 The second failed one test by chance. It counts the lines that a request runs, and a garbage collection inside the request added the 13 lines of a callback that Hypothesis installs.
 That happened in about one count in 50 when tried alone. The count now runs with collections off.
+
+## Setting up side by side
+
+PyTorch is now installed while the planner's kernels compile, and the wheel does not wait for either. Setting up took 134 s, and the whole run 857 s. That machine was also quicker: its simulations took 540 s, where the last one's took 880 to 960.
+One test failed by chance. The scripted worker looked for its script and then read it, and the test removed the script in between. The error looked like a bug of the planner, so the request was turned down. The worker now only reads.

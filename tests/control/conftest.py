@@ -60,8 +60,8 @@ class ScriptedService(Service):
 
     def script(self, function, size, *actions):
         path = self.scripts / f"{function}-{size}"
-        path.write_text("\n".join(actions))
-        return path
+        (new := path.with_suffix(".new")).write_text("\n".join(actions))
+        return new.replace(path)  # so that no worker reads it half written
 
     def solves(self):
         calls = self.scripts / "calls"

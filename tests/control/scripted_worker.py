@@ -22,7 +22,10 @@ def scripted(real, name):
         warm = bool(options) and options[0].previous is not None
         with open(FOLDER / "calls", "a") as calls:
             print(script.name + " warm" * warm, file=calls)
-        action, *rest = script.read_text().split() if script.exists() else ["run"]
+        try:
+            action, *rest = script.read_text().split()
+        except FileNotFoundError:  # a test may remove it at any moment
+            action, rest = "run", []
         if rest:
             script.write_text("\n".join(rest))
         if action == "die":
