@@ -11,3 +11,15 @@ another host (`Scouts.follow`), so a root needs only one lucky search. With the 
 **Cost.** A host that is really lost draws up to 12 more datagrams for each try, in a network with many ways.
 
 **Test.** `tests/simulation/test_root_behind_relay.py`.
+
+## It came back
+
+Before 0.7.0 the tester's script failed in its fifth round, with idle cores: one host "got no data through" to the root for 24 s. The test above had hidden that, since it cuts after the first step.
+After three healthy steps, 3 of 9 simulated runs failed. So did 1 of 12 on 0.6.0, though the script passed its twelve rounds there.
+
+**Cause.** A sender asked for its scouts' proof only if the likeliest path of its copies had a relay. In the failed run, prices kept some dead direct path the likeliest for 24 s.
+A scout came back by a neighbour after 10 s, and no copy ever took its way. My first guess was the new tree of small calls, but planned all-to-alls failed too.
+
+**Fix.** A copy takes a recent proof, whatever the likeliest path is. Then none of 18 runs failed, and the slowest took 16 s. The script then passed its twelve rounds, whose slowest steps took 2 to 11 s.
+
+**Still slow.** On the tree, the simulated steps round such cuts took 10 to 16 s, where 0.6.0's plans of the same all-gather took 4 to 6 s. I did not find out why.
