@@ -84,3 +84,5 @@ That happened in about one count in 50 when tried alone. The count now runs with
 
 PyTorch is now installed while the planner's kernels compile, and the wheel does not wait for either. Setting up took 134 s, and the whole run 857 s. That machine was also quicker: its simulations took 540 s, where the last one's took 880 to 960.
 One test failed by chance. The scripted worker looked for its script and then read it, and the test removed the script in between. The error looked like a bug of the planner, so the request was turned down. The worker now only reads.
+
+All tests but the simulations were also run in sixteen parts, each confined to two cores. They passed, and took 120 minutes in sum, so a whole run on two cores now takes over two hours.
