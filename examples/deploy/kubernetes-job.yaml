@@ -24,7 +24,7 @@ spec:
                 matchLabels: {app: hello}
       containers:
         - name: rank
-          image: timeweave:0.7.0
+          image: timeweave:0.8.0
           command:
             - python
             - -c

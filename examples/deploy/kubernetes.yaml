@@ -33,7 +33,7 @@ spec:
                 matchLabels: {app: timeweave-controller}
       containers:
         - name: controller
-          image: timeweave:0.7.0
+          image: timeweave:0.8.0
           args: [controller, --dir=/run/timeweave, --index=$(INDEX), --listen=$(POD_IP), --data=/var/lib/timeweave/store]
           env:
             - name: INDEX
@@ -90,7 +90,7 @@ spec:
       enableServiceLinks: false
       containers:
         - name: agent
-          image: timeweave:0.7.0
+          image: timeweave:0.8.0
           args: [agent, --dir=/run/timeweave, --host=$(NODE), --advertise=$(NODE_IP), --cache=/var/lib/timeweave]
           env:
             - name: NODE

@@ -3,8 +3,8 @@
 # private namespaces with no way out. It changes none of the machine's cgroups or sysctls.
 # It is not part of `./run test`, since it needs root and an image. In a checkout:
 #
-#   buildah bud --isolation chroot -f examples/deploy/Containerfile -t timeweave:0.7.0 .
-#   buildah push timeweave:0.7.0 docker-archive:image.tar:docker.io/library/timeweave:0.7.0
+#   buildah bud --isolation chroot -f examples/deploy/Containerfile -t timeweave:0.8.0 .
+#   buildah push timeweave:0.8.0 docker-archive:image.tar:docker.io/library/timeweave:0.8.0
 #   bash tests/deploy/real_kubernetes.sh image.tar
 #
 # On the PATH: timeweave, etcd, gcc; Debian's containerd, runc and containernetworking-plugins;

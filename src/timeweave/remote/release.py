@@ -5,8 +5,8 @@ Raise N with any change that an agent or a program of the release before could m
 
 from __future__ import annotations
 
-RELEASE = "0.7.0"
-PROTOCOL = 7
+RELEASE = "0.8.0"
+PROTOCOL = 8
 PROTOCOL_HEADER = "Timeweave-Protocol"  # on every answer of a controller
 UNSTATED = 2  # controllers named no protocol up to this one
 
