@@ -57,7 +57,7 @@ A `Job` turns the setting on only to compare two tries of a step, so it needs a 
 | A tree of pairs by rank, whose aligned blocks a host sums | Not built. Every path that sums would need the tree, and hosts of six ranks would send two terms |
 | **The ranks that shared a host when the launch began sum first, wherever they are now** | Chosen. The `Job` saves that list with its state. With one rank a host, or one host, it is rank order |
 
-It takes two all-to-alls in place of one, so reductions under 512 KiB keep rank order. `reproducible_sums --job --ranks 4 1MiB`, in one run each:
+It takes two all-to-alls in place of one, so reductions under 512 KiB kept rank order, which [was a bug](bugs/sum-order-depends-on-size.md). `reproducible_sums --job --ranks 4 1MiB`, in one run each:
 
 | Call | In rank order, over the usual sum | By hosts |
 |---|---|---|

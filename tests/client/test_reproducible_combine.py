@@ -9,6 +9,7 @@ from tests.client.ranks import Job, everywhere, same_bits, succeed, values
 from tests.client.test_experts import BFLOAT16, EXPERTS, RANKS, bed, draw, fetch, pytestmark  # noqa: F401
 from tests.waiting import eventually
 from timeweave import CollectiveError
+from timeweave.client.collectives.programs import SumOrder
 from timeweave.client.experts.calls import TokenCalls
 
 
@@ -64,7 +65,7 @@ def test_sums_by_teams_have_the_same_bits_on_any_hosts_and_rule(bed, ranks):  # 
 
     def call(group):
         rows, *_, handle = group.dispatch(given.x[group.rank], given.ids[group.rank], None, EXPERTS)
-        options = handle, None, False, True, "", teams
+        options = handle, None, False, SumOrder(teams)
         results = (rows * gains[group.rank]).astype(x.dtype)
         sums = group._tokens.call(TokenCalls.combine, results, *options)
         assert np.array_equal(sums, right(group.rank))

@@ -86,14 +86,19 @@ def check_reductions(group, block, dtype, op=ReduceOp.SUM, summed=in_order):
 def check_a_jobs_sums():
     """Their order follows the hosts that a `Job` began on, wherever the ranks are now."""
     torch.use_deterministic_algorithms(True, warn_only=True)
-    host_sums.first_hosts, host_sums.LEAST_BYTES = [7, 2, 7, 2, 2], 2
+    host_sums.first_hosts = [7, 2, 7, 2, 2]
     summed, backward = by_teams([[0, 2], [1, 3, 4]]), dist.group.WORLD.split_group([4, 3, 2, 1, 0])
-    for dtype, op in (torch.float32, ReduceOp.SUM), (torch.bfloat16, ReduceOp.AVG):
-        check_reductions(dist.group.WORLD, 5000, dtype, op, summed)
-        check_reductions(backward, 50, dtype, op, by_teams([[0, 1, 3], [2, 4]]))
-    for length in 1, 7, 1001:  # some shards are short, or empty
-        dist.all_reduce(found := (inputs := draw(1, size, length))[rank].clone())
-        check(found, summed(inputs, ReduceOp.SUM))
+    for least_bytes in 1 << 19, 2:  # the size chooses only the route
+        host_sums.LEAST_BYTES = least_bytes
+        for dtype, op in (torch.float32, ReduceOp.SUM), (torch.bfloat16, ReduceOp.AVG):
+            check_reductions(dist.group.WORLD, 5000, dtype, op, summed)
+            check_reductions(backward, 50, dtype, op, by_teams([[0, 1, 3], [2, 4]]))
+        for length in 1, 7, 1001:  # some shards are short, or empty
+            dist.all_reduce(found := (inputs := draw(1, size, length))[rank].clone())
+            check(found, summed(inputs, ReduceOp.SUM))
+    neighbours = dist.new_group([0, 3, 4])  # on one host, though they began on two
+    if rank in (0, 3, 4):
+        check_reductions(neighbours, 50, torch.float32, summed=by_teams([[0], [1, 2]]))
     torch.use_deterministic_algorithms(True)  # as the program, which gets rank order
     check_reductions(dist.group.WORLD, 5000, torch.float32)
     host_sums.first_hosts = ()

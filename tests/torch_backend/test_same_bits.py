@@ -27,6 +27,11 @@ with Job() as job:
         route = dispatch(torch.ones(64, 1), ids, ids.float(), num_experts=4)[3]
         sums = combine(terms[rank].view(256, -1), route)
         assert sums.equal(own.view(4, 64, -1)[rank])
+        # Small sums take other routes, to the same bits.
+        dist.all_reduce(few := terms[rank, :256].clone())
+        assert few.equal(own[:256])
+        route = dispatch(torch.ones(4, 1), ids[:4], ids[:4].float(), num_experts=4)[3]
+        assert combine(terms[rank, :256].view(16, -1), route).equal(few.view(4, 4, -1)[rank])
 """
 
 

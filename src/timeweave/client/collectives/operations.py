@@ -14,7 +14,14 @@ from timeweave.client.buffers.feeding import Feeder
 from timeweave.client.buffers.memory import Region, locate
 from timeweave.client.buffers.scratch import Scratch
 from timeweave.client.collectives.counted import Counted, room_for
-from timeweave.client.collectives.programs import Arguments, Compiler, Fed, Program, Staged
+from timeweave.client.collectives.programs import (
+    Arguments,
+    Compiler,
+    Fed,
+    Program,
+    Staged,
+    SumOrder,
+)
 
 MAX_KEPT_PROGRAMS = 256
 MAX_KEPT_BYTES = 64 << 20  # of their scratch memory
@@ -128,7 +135,7 @@ def _part(arrays: list[np.ndarray], staged: Staged) -> np.ndarray:
 
 def _describe(option: Any) -> Hashable:
     """Equal only for options that compile alike."""
-    if option is None or type(option) in (str, bool, int):
+    if option is None or type(option) in (str, bool, int, SumOrder):
         return option
     if arguments.is_int_list(option):
         return tuple(option)

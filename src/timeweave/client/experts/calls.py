@@ -268,9 +268,7 @@ class TokenCalls:
         wide: bool,
         reproducible: Any,
         purpose: str = "",
-        teams: Teams = (),
     ) -> Steps:
-        """With `teams`, a reproducible one that is not short adds each team's terms first."""
         yield from ()  # it has no routing steps
         self._check(handle)
         count, routed, size = len(self._ranks), handle.routed, self._size
@@ -286,26 +284,27 @@ class TokenCalls:
 
         outcome.handle, is_float = handle, dtype.kind not in "iu"  # integers agree in any order
         is_ordered = is_float and bool(reproducible)
-        is_by_teams = bool(teams) and is_ordered and not is_short
-        if is_by_teams:
+        teams = sum_order(is_ordered and reproducible) or (self._everyone,)
+        if is_by_teams := len(teams) > 1:
             label += ", by teams"
-        else:
-            teams = (tuple(sum_order(reproducible)) or self._everyone,)
+        top_k = routed.targets[0].shape[1]  # so many spare rows follow the terms, for teams' sums
         if is_short and routed.places is not None:
             datas, outs = [], []
             for own, places in zip(terms, routed.places, strict=True):
                 datas.append(np.zeros((size * routed.most, width), like.dtype))
                 datas[-1][places] = own  # each term is where its token was in the dispatch
-                outs.append(np.empty(datas[-1].shape, like.dtype))
+                outs.append(np.empty((size * routed.most + top_k, width), like.dtype))
             starts = repeat(self._numbers * routed.most)
             outcome.make = partial(self._summed, handle, outs, dtype, teams, starts, True)
             label = "reproducible " * is_ordered + f"combine of {label}"
             label = _short_label(label, self._age(handle), purpose)
+            outs = [out[: size * routed.most] for out in outs]
             return Request(Compiler.return_rows, outs, datas, (label,))
-        is_by_host = is_by_teams and teams == self._by_host  # then the agents add in that very way
+        # On their own hosts, teams are added by the agents in that very way.
+        is_by_host = is_by_teams and not is_short and teams == self._by_host
         if (is_ordered and not is_by_host) or (is_short and is_float):
             expected = np.array([*map(self._router.wants, routed.targets)], np.int64)
-            counts, top_k = expected.sum(axis=1).tolist(), routed.targets[0].shape[1]
+            counts = expected.sum(axis=1).tolist()
             outs = self._lease_rows([each + top_k for each in counts], like)
             firsts = expected.cumsum(axis=1) - expected
             finish = partial(self._summed, handle, outs, dtype, teams, firsts, False)

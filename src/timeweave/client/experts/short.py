@@ -2,7 +2,7 @@
 
 A step of tokens costs each agent about a millisecond of Python, to lay out trees that a few rows
 cannot gain by. So a short dispatch gathers all rows on every rank, which keeps those that it wants.
-A short combine gives each pair of ranks a place for every token, and adds the terms in rank order.
+A short combine gives each pair of ranks a place for every token, and adds the terms in order.
 Both repeat one shape from call to call, so their programs are kept, and agents run them in C.
 """
 

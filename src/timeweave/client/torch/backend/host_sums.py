@@ -4,6 +4,9 @@ A `Job` needs the same bits from every try of a step, but no particular order. S
 shared a host when the job began are a *team*. Each team adds its terms in rank order, and the
 teams' sums are added in the order of their first ranks. The teams stay as they are if ranks move,
 so a move can cost time, but changes no bit.
+
+A small sum brings every term to one rank, which adds them in that same order. So the bits of an
+element do not depend on what it is summed beside, as in DDP's buckets, which a resume changes.
 """
 
 from __future__ import annotations

@@ -155,12 +155,11 @@ def combining(
     """It gives the sums."""
     if is_ordered := terms.must_be_ordered([results]):
         purpose = ", ".join(filter(None, (purpose, terms.DETERMINISTIC)))
-    order, teams = is_ordered and runner.calls.rank_order, host_sums.teams_of(runner.global_ranks)
-    places = tuple(tuple(map(runner.calls.place, team)) for team in teams)
+    order = is_ordered and runner.calls.order_of(host_sums.teams_of(runner.global_ranks))
 
     def arguments(datas: Tensors) -> tuple[Any, ...]:
         factors = view(datas[1]) if datas[1:] else None
-        return _rows(datas[0]), handle, factors, wide, order, purpose, places
+        return _rows(datas[0]), handle, factors, wide, order, purpose
 
     datas = [results] if weights is None else [results, weights]
     into = None if into is None else fixed(into)

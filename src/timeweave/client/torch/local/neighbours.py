@@ -226,7 +226,7 @@ class Neighbours:
     ) -> LocalCall | Pending:
         def read(side: Side) -> None:
             rows = side.inputs(first + out.size, data.dtype)[:, first:]
-            summation.reduce(out.ravel(), rows, sum_order(reproducible))
+            summation.reduce_by_teams(out.ravel(), rows, sum_order(reproducible))
 
         try:
             summation = _summation(data.dtype, op, self.size)
