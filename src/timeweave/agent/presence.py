@@ -91,6 +91,8 @@ class Reporter:
         self._host, self._line, self._clients = host, line, clients
         self._folder, self._file = folder, folder / "list"
         self._heirs: list[Heir] = []
+        # By its pulse, the last connection that each living process has closed under `run`.
+        self.last_places: dict[object, Holder] = {}
         self._disturbed: set[str] = set()  # launches
         self._exits: list[_Bequest] = []  # yet to be reported
         self._finished: deque[tuple[str, int]] = deque(maxlen=MAX_FINISHED)  # likewise

@@ -31,7 +31,7 @@ def test_a_drained_job_of_one_host_stays_and_loses_no_step(parts, per_host, rest
 def test_a_spare_may_be_lost_as_it_takes_over_from_a_drained_host(parts, kind, moment):
     with sharded(hosts=2, parts=parts, restore=None) as job:
         strike(job, "drain", "h0")
-        assert job.run(30, lambda: job.on("h2")[0].state.rank == 0)
+        assert job.run(30, lambda: job.on("h2")[0].state.place == 0)
         job.at_next(moment, lambda: strike(job, kind, "h2", 2))
         job.make_steps(12)
         assert not (job.triggers or any(it.end for it in job.ranks))

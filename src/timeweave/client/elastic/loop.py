@@ -10,6 +10,8 @@
 6. A run ends only once it has seen that all ranks' digests agree.
 7. A launch with spares or a sharded state makes steps only while it has all of its ranks. Without
    shards, `min_size` lifts that.
+8. A generation begins in the same way on all ranks, whatever each has been through before.
+9. `state.rank` names a rank only while the process is known to hold that rank's current state.
 """
 
 from __future__ import annotations
@@ -62,7 +64,7 @@ from timeweave.errors import (
 from timeweave.model.cause import Cause, Kind
 from timeweave.model.custody import NOT_HELD, Custody, Number
 from timeweave.model.membership import SILENCE_S
-from timeweave.remote.rendezvous import RUN, Answer, Join, Referral, family_of, name_ranks
+from timeweave.remote.rendezvous import POLL_S, RUN, Answer, Join, Referral, family_of, name_ranks
 
 T = TypeVar("T")
 Update = TypeVar("Update")
@@ -72,6 +74,7 @@ RETRY_S = 0.1  # before asking again to join, or whether a missing rank has come
 CALLBACK_S = 1e-4  # between looks at whether other threads have run a step's callbacks
 LEAVING_S = 20.0  # for the open calls of a rank that has raised, whose peers may be waiting for it
 ANNOUNCE_S = 10.0  # for telling the controllers of the end, which may need a new leader
+IN_TOUCH_S = 3 * POLL_S  # for which the controllers' word stands that a rank is still a member
 AWAITING = (
     "the job lacks %s, and waits up to %.0f s for a spare, "
     "or for a replacement with TIMEWEAVE_LAUNCH_ID=%s"
@@ -110,7 +113,11 @@ def make_step(
         raise
     else:
         if loop.commit():
-            apply(loop.state, update)
+            try:
+                loop.state.is_applying = True
+                apply(loop.state, update)
+            finally:
+                loop.state.is_applying = False
 
 
 def _let_collectives_end(group: Group, due_s: float) -> None:
@@ -145,7 +152,11 @@ def check_options(rejoin_timeout_s: float, keywords: dict[str, Any]) -> None:
 
 @contextmanager
 def joined(
-    spares: int | None, replace_sick: bool | None, rejoin_timeout_s: float, keywords: dict[str, Any]
+    spares: int | None,
+    replace_sick: bool | None,
+    rejoin_timeout_s: float,
+    keywords: dict[str, Any],
+    state: State | None = None,
 ) -> Iterator[Group]:
     """Yields the group of the launch's run, once that has admitted this process.
 
@@ -165,7 +176,7 @@ def joined(
             place = find_launch(identity, request, rejoin_timeout_s)
             identity, request = _referred(identity, request, place)
         requests.append(request)
-        group = _enter(identity, request, rejoin_timeout_s)
+        group = _enter(identity, request, rejoin_timeout_s, state)
         launches_run.add(key)
         return group
 
@@ -181,7 +192,7 @@ def _referred(identity: Identity, request: Join, to: Referral) -> tuple[Identity
     return dataclasses.replace(identity, job=to.job), request
 
 
-def _enter(identity: Identity, request: Join, timeout_s: float) -> Group:
+def _enter(identity: Identity, request: Join, timeout_s: float, state: State | None) -> Group:
     identity = dataclasses.replace(identity, size=request.launch_size, ranks=request.ranks)
     joiner, since_s = Joiner(identity), time.monotonic()
     idle = Idle(request, timeout_s)
@@ -189,6 +200,8 @@ def _enter(identity: Identity, request: Join, timeout_s: float) -> Group:
     def hear(answer: Answer) -> None:
         if answer.referral:
             raise _Referred(answer.referral)
+        if state is not None and (answer.may_admit or answer.ended is not None):
+            state.is_behind = True  # its launch has begun without it
         idle.hear(answer)
 
     def ask() -> Admission:
@@ -198,7 +211,7 @@ def _enter(identity: Identity, request: Join, timeout_s: float) -> Group:
         joiner.on_answer = hear
         admission = _persist(joiner, ask, timeout_s, was_member=False)
     except _Referred as referred:
-        return _enter(*_referred(identity, request, referred.args[0]), timeout_s)
+        return _enter(*_referred(identity, request, referred.args[0]), timeout_s, state)
     finally:
         joiner.close()
     group = Group(identity, request, admission)
@@ -211,17 +224,15 @@ def new_keeper(
 ) -> Keeper:
     """Rule 1, for a state that is new to this launch."""
     state.adopt()
-    holds_anothers = state.number != NOT_HELD and state.rank != launched_as
+    holds_anothers = state.number != NOT_HELD and state.place != launched_as
     if state.sections and holds_anothers and is_founder and launched_as < group._identity.size:
         raise StateError(
-            f"an earlier launch has left the shards of rank {state.rank} in this State, but this "
+            f"an earlier launch has left the shards of rank {state.place} in this State, but this "
             f"process is rank {launched_as}: use a new State, and load a checkpoint in restore()"
         )
     keeper = Shards(state) if state.sections else Replicas(state)
-    state.rank = launched_as
-    if not state.sections:
-        state.rank = group.members[group.rank]
-    if is_founder and state.rank < group._identity.size:
+    state.place = launched_as if state.sections else group.members[group.rank]
+    if is_founder and state.place < group._identity.size:
         keeper.found(group.generation, has_restore)
     else:
         state.mark(NOT_HELD)
@@ -291,6 +302,9 @@ class Loop:
         self._has_ended = self._is_computing = False
         self._failures, self._failing_s = 0, inf  # since the last step, and when the first was
         self._unfit: tuple[int, ...] = ()  # as in `Custody`
+        self._missing_s: dict[int, float] = {}  # since when it has waited for each rank
+        self._member_s = -inf  # when it last knew that the job had not gone on without it
+        self._hear_as_spare, group._joiner.on_answer = group._joiner.on_answer, self._hear
         group._family.is_under_run = True
         self._callbacks = owed_callbacks.setdefault(group._family, {})
         if group._is_first and group.rank == 0:
@@ -306,22 +320,26 @@ class Loop:
         elif not self.state.sections:  # shards are loaded in every generation
             self.undo()
         while not self._has_ended:
-            if why := self._why_it_waits:
-                self.await_ranks(why)
-                continue
+            why = self._why_it_waits
             try:
-                if self._prepare():
+                if why:
+                    self._keeper.take_rank(self.group.members[self.group.rank])
+                    self._keeper.stand_by(self._restore, self._last_step)
+                elif self._prepare():
                     self._keeper.begin_step()
                     self.group._channel.has_step_to_commit = self._is_computing = True
+                    self._missing_s = {}
                     return True
             except CollectiveError as error:
                 self.fail(error)
             except Misfits as misfits:
                 self._turn_away(misfits)
             except Unsearched:
-                self.await_ranks("a lost rank may have a later checkpoint")
+                self._await_ranks("a lost rank may have a later checkpoint")
             else:
-                if not self._has_ended:
+                if why:
+                    self._await_ranks(why)
+                elif not self._has_ended:
                     self._next_generation(None)
         return False
 
@@ -382,30 +400,27 @@ class Loop:
             self._on_failure(error)
         return self._next_generation(error)
 
-    def await_ranks(self, why: str) -> None:
-        """Rule 7. Returns once the launch has all of its ranks, or has ended."""
-        due_s: dict[int, float] = {}  # of each rank that is missing
-        told, began_s = "", time.monotonic()
-        while self._lacks_ranks and not self._has_ended:
-            ranks = set(range(self.group._identity.size)) - set(self.group.members)
-            latest_s = time.monotonic() + self._rejoin_timeout_s
-            due_s = {rank: due_s.get(rank, latest_s) for rank in ranks}
-            missing, until_s = name_ranks(ranks), min(due_s.values())
-            self.group._channel.seat.lacking = tuple(sorted(ranks)), began_s
-            if missing != told and self.group.rank == 0:
-                left_s = max(until_s - time.monotonic(), 0)
-                log.warning(AWAITING, told := missing, left_s, self.group.launch_id)
-            try:
-                somebody_waits = self._look_out(until_s)
-            except CollectiveError as error:
-                self.fail(error)
-                continue
-            if not somebody_waits:
-                raise CollectiveError(
-                    f"{why}, and no spare or replacement took {missing} "
-                    f"within {self._rejoin_timeout_s:g} s"
-                )
-            self._next_generation(None)
+    def _await_ranks(self, why: str) -> None:
+        """Rule 7. Returns in the next generation, or raises once a rank's time is over."""
+        ranks = set(range(self.group._identity.size)) - set(self.group.members)
+        now_s, is_news = time.monotonic(), ranks != self._missing_s.keys()
+        self._missing_s = {rank: self._missing_s.get(rank, now_s) for rank in ranks}
+        missing, since_s = name_ranks(ranks), min(self._missing_s.values())
+        until_s = since_s + self._rejoin_timeout_s
+        self.group._channel.seat.lacking = tuple(sorted(ranks)), since_s
+        if is_news and self.group.rank == 0:
+            log.warning(AWAITING, missing, max(until_s - now_s, 0), self.group.launch_id)
+        try:
+            somebody_waits = self._look_out(until_s)
+        except CollectiveError as error:
+            self.fail(error)
+            return
+        if not somebody_waits:
+            raise CollectiveError(
+                f"{why}, and no spare or replacement took {missing} "
+                f"within {self._rejoin_timeout_s:g} s"
+            )
+        self._next_generation(None)
 
     def end(self) -> None:
         """Tell the spares that the job is over. All ranks call it, after their last commit."""
@@ -428,7 +443,7 @@ class Loop:
         group, state, keeper = self.group, self.state, self._keeper
         if not self._lookout:
             keeper.take_rank(group.members[group.rank])
-            keeper.recover(self._restore, int(min(self._steps, 1 << 62)))
+            keeper.recover(self._restore, self._last_step)
             self._is_computing = False
             if state.step > self._steps:
                 raise StateError(
@@ -469,12 +484,25 @@ class Loop:
                 hear(answer)
 
         if group.rank in misfits.processes:
-            log.warning("this process cannot take rank %d, since %s", self.state.rank, misfits)
+            log.warning("this process cannot take rank %d, since %s", self.state.place, misfits)
             has_spares = group._channel.seat.has_spares
-            if misfits.anywhere or not has_spares or self.state.rank in self._unfit:
+            if misfits.anywhere or not has_spares or self.state.place in self._unfit:
                 group._joiner.on_answer = give_up
             self._unfit += group._identity.ranks
         self._next_generation(None)
+
+    def _hear(self, answer: Answer) -> None:
+        """Rule 9, for each answer in a reform."""
+        if answer.left_out:
+            self.state.is_behind = True
+        elif answer.noted:
+            self._member_s = time.monotonic()
+        if self._hear_as_spare:
+            self._hear_as_spare(answer)
+
+    @property
+    def _last_step(self) -> int:
+        return int(min(self._steps, 1 << 62))
 
     @property
     def _lacks_ranks(self) -> bool:
@@ -506,6 +534,7 @@ class Loop:
         group._close_subgroups(str(failure or "its generation has ended"))
         self._keeper.note_copies()
         since_s, is_unknowable = time.monotonic(), False
+        self._member_s = since_s
         ask = partial(group._reform, self._min_size, admit=True)
 
         def reform() -> Reformed:
@@ -529,11 +558,18 @@ class Loop:
         except JobEnded:
             # Others may have seen this rank's digest agree with theirs, and have left.
             ended = group._joiner.answer.ended
-            if ended is None or ended > generation or not self._is_final():
+            self._has_ended = ended is not None and ended <= generation and self._is_final()
+            self.state.is_behind = not self._has_ended
+            if not self._has_ended:
                 raise
-            self._has_ended = True
             return -inf
+        except BaseException:
+            # A process that is cut off cannot know how far the others have gone without it.
+            self.state.is_behind |= time.monotonic() > self._member_s + IN_TOUCH_S
+            raise
+        self._missing_s = {r: s for r, s in self._missing_s.items() if r not in group.members}
         if outcome.generation != generation + 1:
+            self.state.is_behind = True
             # Its step is worth applying only if the job has not left the result behind.
             self._keeper.is_proven, admission = False, group._channel.seat.admission
             settled = admission.settled_step if self._coming >= admission.floor else None

@@ -127,15 +127,16 @@ class Keeper(ABC):
         self.floor = max(self.floor, self.state.number)
 
     def found(self, generation: int, has_restore: bool) -> None:
-        """It begins a run with the arrays that it was given, unless they are half written."""
+        """It begins a run with the arrays that it was given, unless they are torn or outdated."""
         state, self._is_founder, self.is_proven = self.state, True, True
+        state.is_torn, state.is_behind = state.is_torn or state.is_behind, False
         counts = not state.is_torn and (state.number != NOT_HELD or not has_restore)
         state.mark(Number(generation, state.step) if counts else NOT_HELD)
 
     def take_rank(self, rank: int) -> None:
-        if rank != self.state.rank:
+        if rank != self.state.place:
             self._is_founder, self._found = False, None
-        self.state.rank = rank
+        self.state.place = rank
 
     def begin_step(self) -> None:
         self._shapes = self.state.shapes()
@@ -159,16 +160,26 @@ class Keeper(ABC):
 
     def recover(self, restore: Restore | None, steps: int) -> None:
         """Returns once this process holds the whole state. All must stop at the same `steps`."""
-        self.floor = self.group._channel.seat.admission.floor
         self._introduce(bool(restore), steps)
-        number = self._compare_patiently()
-        if number == NOT_HELD or number < self.floor:
+        if not self._is_current(number := self._compare_patiently()):
             self._search(restore)
-            number = self._compare_patiently()
+            if (number := self._compare_patiently()) == NOT_HELD:
+                raise self._loss("the States that they were given are not of one step")
+        self._settle_at(number)
+
+    def stand_by(self, restore: Restore | None, steps: int) -> None:
+        """In place of `recover`, in a generation that lacks ranks and makes no step."""
+        self._introduce(bool(restore), steps)
+
+    def _is_current(self, number: Number) -> bool:
+        return number != NOT_HELD and number >= self.floor
+
+    def _settle_at(self, number: Number) -> None:
         self._is_founder, self._found = False, None
         with copying(self.group):
             self.share()
         self.state.mark(number)
+        self.state.is_behind = False
 
     def _compare_patiently(self) -> Number:
         """All have just been heard from, and none is late for having more to hash."""
@@ -181,6 +192,7 @@ class Keeper(ABC):
     def _introduce(self, has_restore: bool, steps: int) -> None:
         """Rule 1."""
         group, (what, kind) = self.group, self.kind()
+        self.floor = group._channel.seat.admission.floor
         own = [self.is_proven, self._is_founder, has_restore, steps, digest_of(kind.encode())]
         table = gather(group, np.array(own, np.int64))
         are_proven, are_founders, restores, lasts, kinds = table.T
@@ -230,8 +242,8 @@ class Keeper(ABC):
             step, holds = state.step, not state.is_torn
         elif are_founders.all() and not (are_enough(are_untorn) or restore):
             raise self._loss(
-                "the State that run() was given may be half written, as after a copy in apply() "
-                "or an error in restore(): use a new State"
+                "the State that run() was given may be half written or outdated, as after a copy "
+                "in apply(), an error in restore(), or a spare's taking its rank: use a new State"
             )
         else:
             raise self._loss(
@@ -256,6 +268,12 @@ class Replicas(Keeper):
 
     def kind(self) -> tuple[str, str]:
         return "the names, shapes or dtypes", "\n".join(part.layout for part in self.state.parts)
+
+    def stand_by(self, restore: Restore | None, steps: int) -> None:
+        """Each rank gets the state, which its program may have to save if the wait is in vain."""
+        super().stand_by(restore, steps)
+        if self._is_current(number := self._compare_patiently()):
+            self._settle_at(number)
 
     def compare(self) -> Number:
         self._holdings = compare(self.group, self.state)

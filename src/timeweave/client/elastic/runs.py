@@ -46,7 +46,7 @@ def run(
     loop, keywords["min_size"] = None, min_size
     try:
         with (
-            loops.joined(spares, replace_sick, rejoin_timeout_s, keywords) as group,
+            loops.joined(spares, replace_sick, rejoin_timeout_s, keywords, state) as group,
             closing(loop := Loop(group, state, last, *options, until=until)),
         ):
             while loop.begin_step():

@@ -10,6 +10,7 @@ same shard are its *replicas*. An *image* is a shard's bytes, with the number of
 4. Images are dropped only at a commit, which shows that every shard is held twice at the number
    from which its step began. A process that is left out, or given another rank, keeps all of them.
 5. Images of one shard with one number must have one digest.
+6. The state's shards are those of the processes that began the launch, whoever is present later.
 """
 
 from __future__ import annotations
@@ -81,7 +82,6 @@ class Shards(Keeper):
         self._shelves = [_Shelf(state, section) for section in state.sections]
         self._background: Group | None = None  # that carries this generation's copies
         self._number = NOT_HELD  # that the last comparison chose
-        self._first_ids: Sequence[int] = ()  # of the processes, as last compared
 
     def kind(self) -> tuple[str, str]:
         return "the names or the sharding", repr([each.name for each in self.state.sections])
@@ -95,7 +95,7 @@ class Shards(Keeper):
         places = {
             rank: (int(racks[rank]), group.hosts[rank]) for rank in sorted({*firsts.tolist()})
         }
-        self._first_ids = [group.members[rank] for rank in places]
+        self._require_same_shards(firsts.tolist())
         whole = [shelf.compare(group, places, int(counts.max())) for shelf in self._shelves]
         numbers = set.intersection(*whole)
         self._number = max([NOT_HELD, *numbers])
@@ -111,6 +111,21 @@ class Shards(Keeper):
             reason = f"its arrays differ in shape or dtype from its rank's shard: here {self.state}"
             raise Misfits(reason, misfits, anywhere=False)
         return self._number
+
+    def _launched_firsts(self) -> list[int]:
+        """For each rank, the first rank of the process that had it when the launch began."""
+        firsts = self.group._channel.seat.admission.firsts
+        return [firsts.get(rank, rank) for rank in range(self.group._identity.size)]
+
+    def _require_same_shards(self, firsts: list[int]) -> None:
+        """Rule 6. A process holds only the shard of its first rank, which `firsts` gives."""
+        launched = self._launched_firsts()
+        ways = (section.shard_of for section in self.state.sections)
+        if firsts != launched and any({*map(it, firsts)} != {*map(it, launched)} for it in ways):
+            odd = (pair for pair in zip(firsts, launched, strict=True) if pair[0] != pair[1])
+            misfits = {firsts[rank] for pair in odd for rank in pair}
+            reason = "its host's ranks are divided among processes in another way than at the start"
+            raise Misfits(reason, misfits, anywhere=False)
 
     def share(self) -> None:
         self.revive(self._number)
@@ -137,7 +152,7 @@ class Shards(Keeper):
         self._load(self.state.number)
 
     def take_rank(self, rank: int) -> None:
-        if rank != self.state.rank:
+        if rank != self.state.place:
             self.keep()
             self.state.mark(NOT_HELD)
         super().take_rank(rank)
@@ -168,9 +183,7 @@ class Shards(Keeper):
             shelf.drop_all_but(self.state.number)
 
     def held(self, numbers: Collection[Number]) -> tuple[Held, ...]:
-        """Until they have compared, all processes are taken to have as many ranks as this one."""
-        own = self.group._identity
-        first_ids = self._first_ids or range(0, own.size, len(own.ranks))
+        first_ids = set(self._launched_firsts())
         parts, count = defaultdict(set), 0
         for shelf in self._shelves:
             shards = sorted(set(map(shelf.section.shard_of, first_ids)))
@@ -209,7 +222,7 @@ class _Shelf:
 
     @property
     def own_shard(self) -> int:
-        return self.section.shard_of(self._state.rank)
+        return self.section.shard_of(self._state.place)
 
     def keep(self, number: Number) -> None:
         if not self._find(number, shard := self.own_shard):

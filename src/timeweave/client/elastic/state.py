@@ -199,7 +199,11 @@ class State(Mapping[str, np.ndarray]):
     """
 
     __eq__, __hash__ = object.__eq__, object.__hash__  # a mapping's would compare arrays
+    # These are for `run`, and a pickle from an earlier release lacks some.
     _process = ""  # which last ran it
+    place = -1  # the id of the first rank that this process was last given
+    is_behind = False  # the job may have gone on without this process
+    is_applying = False  # in `apply`
 
     def __init__(
         self,
@@ -218,10 +222,18 @@ class State(Mapping[str, np.ndarray]):
             _Arrays([self._parts[name] for name in names], way)
             for way, names in (ways.items() if sharded else ())
         ]
-        self.rank = -1  # the id of this process's first rank, once `run` has given it a place
         self._step, self._is_locked = 0, False
         self.is_torn = False  # its arrays have begun to change, and may be of no one step
         self.is_loading = False  # in `restore`
+
+    @property
+    def rank(self) -> int:
+        """The id of this process's first rank, while it holds that rank's whole, current state.
+
+        Otherwise -1, so at most one process of a launch takes itself for the writer of a result.
+        """
+        holds = self.number != NOT_HELD and not (self.is_torn or self.is_behind)
+        return self.place if holds or self.is_loading or self.is_applying else -1
 
     @property
     def step(self) -> int:
@@ -263,7 +275,8 @@ class State(Mapping[str, np.ndarray]):
     @property
     def number(self) -> Number:
         """Of the whole state, if this process holds it."""
-        return min(part.number for part in self.parts)
+        number = self.parts[0].number
+        return number if all(part.number == number for part in self.parts) else NOT_HELD
 
     def mark(self, number: Number) -> None:
         """Every part is now whole at this number, or not held."""
@@ -274,6 +287,7 @@ class State(Mapping[str, np.ndarray]):
 
     def adopt(self) -> None:
         """If another process last ran it, it counts as new, so that `restore` is called."""
+        self.is_applying = False  # as a copy that was made there still is
         if self._process != this_process():
             self.mark(NOT_HELD)
             self._process = this_process()

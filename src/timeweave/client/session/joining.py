@@ -68,6 +68,7 @@ class Joiner:
         self.cut_off: tuple[str, ...] = ()  # those that now cannot
         self.dead_agents: tuple[int, ...] = ()
         self.answer = Answer()  # the latest
+        self._has_waited = False  # as in `Join`
         self.on_answer: Callable[[Answer], None] | None = None  # in `join`, which it may end
         self.rejoining: Rejoining | None = None  # likewise
         self.crash_notice: Join | None = None  # of its agent, repeated in case the leader is new
@@ -125,7 +126,8 @@ class Joiner:
                     raise_if_handlers(error)
                     welcome = None
                     agent.hang_up()
-                request = replace(request, running=bool(welcome and welcome.running))
+                is_running = bool(welcome and welcome.running)
+                request = replace(request, running=is_running, has_waited=self._has_waited)
                 if offspring:
                     request = replace(request, unused=offspring.unused())
                 request = replace(
@@ -150,6 +152,7 @@ class Joiner:
                     if answer.final or leaving:
                         self._attempt = ("", 0)
                     self._note_missing(answer)
+                    self._has_waited |= answer.steps_beside
                     anchor = answer.anchor or (guess if request.anchor is guess else None)
                     request = replace(request, anchor=anchor, reaches_anchor=None)
                     if not leaving:

@@ -1,4 +1,5 @@
-"""Which agents and ranks are known to have died, and not just gone quiet. Kept for one term.
+"""Which agents and ranks are known to have died, and not just gone quiet. Kept for one term,
+except that a reform which has to wait stores its own dead.
 
 While a group resumes no agent watches the others, and silence may be a pause. But a dead process
 closes its sockets. An agent keeps one connection for its heartbeats, and says so before it stops in
@@ -111,6 +112,12 @@ class Deaths:
         """
         is_missed = incarnation in self._survived or incarnation in self._orderly
         return not is_missed and self.has_ended(incarnation, SURVIVORS_S)
+
+    def recall(self, crashed: Iterable[int]) -> None:
+        """An earlier leader saw these agents take their ranks along. Any sign of life overrules."""
+        for incarnation in crashed:
+            if incarnation not in self._heard and incarnation not in self._ended_s:
+                self._ended_s[incarnation] = -inf
 
     def _note_survivor(self, sign: Join) -> None:
         if (ended := self._just_ended.get(sign.host)) and self.has_ended(ended, ORPHANS_S):

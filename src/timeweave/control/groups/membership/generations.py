@@ -16,7 +16,8 @@ A *member* was in the present generation; anyone else is an *outsider*. The rule
    blame (see `blame`). But half must remain, or `min_size`.
 6. An outsider must have been in the launch, or show its id. If such outsiders stand for every rank,
    they go on as in rule 1, after waiting for any member that may live and has no successor among
-   them. Idle processes alone never do. Nobody goes on in a run that has ended.
+   them. Idle processes alone never do, and one that has waited beside the members' steps joins
+   no launch but the one on record. Nobody goes on in a run that has ended.
 7. A step counts only if a member saw it commit. Where those who came are too few to be sure that
    none did, they are told so, and go on only if they ask to `discard` it. But if a parent's
    reform has settled the step (see `endings`), that stands.
@@ -80,6 +81,13 @@ class Absent(Enum):
     DEAD = "each is dead"
 
 
+class Dead(msgspec.Struct, frozen=True):
+    """What leaders have seen of the members' ends, while a reform had to wait."""
+
+    ranks: dict[int, str] = {}  # whose process has ended, each with its host
+    agents: frozenset[int] = frozenset()  # that have crashed, and have taken their ranks along
+
+
 class Record(msgspec.Struct, frozen=True):
     """What the store keeps of one group."""
 
@@ -111,6 +119,7 @@ class Record(msgspec.Struct, frozen=True):
     epoch: str = ""  # in which it is known to be current; see `history`
     current_since: int = 0  # the first generation whose subgroups are current too
     unproven: tuple[Quorum, ...] = ()  # that a reform must hold, unless all have entered this
+    dead: Dead = Dead()
     min_size: int = 0  # the least minority that the launch allowed when it began; 0 for none
     vacant: tuple[Place, ...] = ()  # under `run`: the places that lack ranks
     seated: dict[
@@ -123,6 +132,8 @@ class Record(msgspec.Struct, frozen=True):
     has_spares: bool = False
     needs_all: bool = False  # rule 10
     origins: dict[int, int] = {}  # as in `Join`, by rank, where a member was launched as another
+    # Under `run`, as the launch began: by rank, the first rank of its process, if that is another.
+    firsts: dict[int, int] = {}
 
     def origin_of(self, rank: int) -> int:
         return self.origins.get(rank, rank)
@@ -241,11 +252,12 @@ def decide(
             outsiders.append(join)
     members = _latest(members)
     if record is None or not members:
-        as_launched = [join for join in outsiders if not join.is_spare]
-        if all(join.spares and join.generation >= 0 for join in as_launched):
-            as_launched = []
+        # One that has waited remembers a launch, which may be running though the store has lost it.
+        outsiders = [j for j in outsiders if not j.has_waited or (record and record.is_own(j))]
+        as_launched = _unless_idle([join for join in outsiders if not join.is_spare])
         outcome = _launch(record, as_launched, bool(alive), may_be_running, gave_up)
-        if record and isinstance(outcome, Wait) and (again := record.restarted(outsiders)):
+        again = _unless_idle(record.restarted(outsiders)) if record else []
+        if again and isinstance(outcome, Wait):
             other = _launch(record, again, bool(alive), may_be_running, gave_up)
             outcome = other if isinstance(other, Record) else outcome
         if record and isinstance(outcome, Record):
@@ -268,6 +280,12 @@ def decide(
     return _mixed_protocols(members) or _reform(
         record, members, outsiders, alive, quiet_s, waited_s, contacts, known, spares, away
     )
+
+
+def _unless_idle(joins: list[Join]) -> list[Join]:
+    """Rule 6. Empty unless one of these has been started since the members' last step."""
+    are_idle = all(join.spares and (join.generation >= 0 or join.has_waited) for join in joins)
+    return [] if are_idle else joins
 
 
 def _await_members(
@@ -367,21 +385,25 @@ def _launch(
         )
     launch_id = launch_id or draw_launch_id(arrivals[0].group)
     min_size = min(filter(None, (join.launch_min_size for join in arrivals)), default=0)
+    firsts = {rank: min(j.ranks) for j in arrivals if j.admit for rank in sorted(j.ranks)[1:]}
     if record is None:
         first = _next(None, arrivals, -1)
-        return msgspec.structs.replace(first, launch_id=launch_id, min_size=min_size)
+        return msgspec.structs.replace(first, launch_id=launch_id, min_size=min_size, firsts=firsts)
     first_step = ((record.membership.committed_step + 1) // RESTART_STEPS + 1) * RESTART_STEPS
     following = _next(record, arrivals, first_step - 1, settled=False)
     if all(map(record.may_admit, arrivals)):
         # Nobody knows how many steps the members made before they were lost.
         floor = Number(following.membership.generation - following.resumptions, -1)
-        return msgspec.structs.replace(following, floor=floor)
+        if any(join.generation >= 0 for join in arrivals):  # which may hold shards
+            firsts = record.firsts
+        return msgspec.structs.replace(following, floor=floor, firsts=firsts)
     earlier = [*record.earlier.items(), (record.launch_id, record.ended)][-REMEMBERED_LAUNCHES:]
     return msgspec.structs.replace(
         following,
         membership=msgspec.structs.replace(following.membership, launch=min(following.tickets)),
         launch_id=launch_id,
         min_size=min_size,
+        firsts=firsts,
         first_generation=following.membership.generation,
         earlier={old: ended for old, ended in earlier if old not in ("", launch_id)},
     )
@@ -557,6 +579,7 @@ def _next(
         epoch=record.epoch,
         current_since=record.current_since,
         min_size=record.min_size,
+        firsts=record.firsts,
         vacant=tuple(place for place in places if not present.issuperset(place)),
         seated={j.ticket: j.ranks for j in arrivals if j.spares and j.ticket in moved},
         origins={rank: origin for rank, origin in chain(*origins) if rank != origin},

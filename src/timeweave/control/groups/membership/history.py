@@ -9,6 +9,8 @@ the ranks' processes, whose memory no disk restores, can tell:
    its host's name. The launch fixes the least `min_size` when it begins, so every record has it.
 2. It must keep as much of the earlier generations, back to the last that every rank entered. So
    no generation makes a step unless half of each earlier one remember that they have left that.
+   A process that was left out of one counts there again once it has a seat, if the record is
+   current. Otherwise those who are missing may have gone on, having counted the same dead.
 3. A record from an earlier epoch is *current* once every rank has been seen working in it.
 4. Until then it reforms only if the ranks that may have left it are too few for rule 1. A rank has
    not left it if it asks from it, has been seen working in it, or has exited in it.
@@ -28,7 +30,12 @@ from msgspec.structs import replace
 
 from timeweave.control.groups.liveness.presence import MAX_GROUPS
 from timeweave.control.groups.membership.generations import Record, Wait, ranks_of
-from timeweave.control.groups.membership.quorums import Places, after_reform, may_have_gone_on
+from timeweave.control.groups.membership.quorums import (
+    Origin,
+    Places,
+    after_reform,
+    may_have_gone_on,
+)
 from timeweave.control.groups.membership.state_holders import fits
 from timeweave.model.membership import Membership
 from timeweave.protocol.liveness.processes import parent_generation
@@ -150,6 +157,19 @@ def _min_size(members: Sequence[Join], whole: Record | None) -> int:
     return max(sizes) if all(sizes) else 0
 
 
+def _seats(formed: Record, joins: Sequence[Join], origin: Origin) -> dict[int, int]:
+    """The new rank of each rank whose process comes straight from that earlier generation."""
+    own = (j for j in joins if (j.generation, j.epoch) == origin and j.ticket in formed.tickets)
+    pairs = (zip(j.ranks, formed.seated.get(j.ticket, j.ranks), strict=False) for j in own)
+    return dict(chain(*pairs))
+
+
+def counting(record: Record, joins: Sequence[Join]) -> list[Join]:
+    """The members, and the outsiders that would count by rule 2 if they were given a seat."""
+    origins = {each.origin for each in record.unproven}
+    return [j for j in joins if record.has_member(j) or (j.generation, j.epoch) in origins]
+
+
 def with_quorums(
     record: Record,
     whole: Record | None,
@@ -157,6 +177,7 @@ def with_quorums(
     joins: Sequence[Join],
     ended: Set[int],
     listings: Listings,
+    is_current: bool,
 ) -> Record | Wait:
     """Rules 1 and 2, for the generation that `decide` has formed from `record`.
 
@@ -178,7 +199,12 @@ def with_quorums(
     if stayed == everybody == ranks_of(formed.membership.members):
         return replace(formed, unproven=unproven)
     able = (join for join in own if fits(join, join.ranks))  # the rest are about to raise
-    quorums = after_reform(unproven, _places(record), stayed, ended - ranks_of(able))
+    origin = old.generation, old.epoch
+    *earlier, last = after_reform(unproven, _places(record), origin, stayed, ended - ranks_of(able))
+    if is_current and earlier:
+        outsiders = [join for join in joins if not record.has_member(join)]
+        earlier = [each.taking_back(_seats(formed, outsiders, each.origin)) for each in earlier]
+    quorums = *earlier, last
     for each in reversed(quorums):
         if not each.holds(_min_size(members, whole)):
             when = "" if each is quorums[-1] else " since its last step"

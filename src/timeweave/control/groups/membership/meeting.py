@@ -85,6 +85,7 @@ class Meeting:
     is_running: bool = False  # some of its members are known to be alive
     is_deserted: bool = False  # none is, and most are known to have left
     has_stepped: bool = False  # in this generation, so its strays hold nothing that it needs
+    stepped_s: float = -inf  # when a member that had made one last asked for replacements
     replaces_sick: bool = True  # as its first rank says
     deciding: asyncio.Lock = field(default_factory=asyncio.Lock)
     changed: Signal = field(default_factory=Signal)
@@ -96,6 +97,8 @@ class Meeting:
     unused: tuple[float, dict[int, Collection[int]]] = (-inf, {})  # until when, and each rank's
 
     def adopt(self, record: Record | None, revision: int, now: float) -> None:
+        if record and self.record and record.dead != self.record.dead:  # which restarts nothing
+            self.record = msgspec.structs.replace(self.record, dead=record.dead)
         if record is not self.record and record != self.record:
             self.record, self.encoded, self.broken = record, {}, record.broken if record else ""
             self.departure = record.departure if record else Departure.NONE
@@ -227,6 +230,7 @@ class Meeting:
                 is_submitted=is_submitted,
                 ranks=key[1],
                 floor=record.floor,
+                firsts=record.firsts,
                 has_spares=record.has_spares,
                 needs_all=record.needs_all,
             )
@@ -238,6 +242,7 @@ class Meeting:
         record, refusal = self.record, self.refusal(join)
         unmade = [self._unmade(subgroup, now) for subgroup in join.awaited]
         may_admit = bool(record and record.may_admit(join))
+        arrival = self.arrivals.get(join.ticket)
         answer = Answer(
             settled_step=self._settled_step(join),
             waiting=refusal or (may_admit and self.waiting.own_reason) or self.waiting.reason,
@@ -256,6 +261,7 @@ class Meeting:
             running=self.waiting.for_holder or (may_admit and self.is_running),
             deserted=may_admit and self.is_deserted and bool(record and record.spare_ranks),
             may_admit=may_admit,
+            steps_beside=may_admit and self.stepped_s > (arrival.first_s if arrival else now),
             has_spares=bool(record and record.spare_ranks and record.is_own(join)),
             needs_members=self.needs_members_from(join),
             ended=record.end_of(join) if record else None,
