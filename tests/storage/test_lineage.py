@@ -103,6 +103,30 @@ def test_two_controllers_may_be_given_the_same_backup_but_not_two():
         choice(FRIDAY, pending(MONDAY), pending(RESTORED, b"another"))
 
 
+def test_a_backup_on_a_disk_that_the_others_went_on_without_is_not_put_in_force_by_itself():
+    backup, since = pending(MONDAY), replace(after(FRIDAY, 40), left_out=(2,))
+    for other in since, FRIDAY, EMPTY:
+        with pytest.raises(Unavailable, match=r"controller 2, but the others have gone on"):
+            choice(since, other, backup)
+    assert choice(since, pending(RESTORED, b"another"), backup) == 1
+    assert choice(since, since, replace(backup, replaced=since.position.token)) == 2  # it rejoined
+    assert choice(since, after(since, 50), backup) == 2  # a later era has seen that disk
+
+
+def test_nor_is_one_that_has_waited_for_long_unless_no_data_is_at_stake():
+    backup = replace(pending(MONDAY), has_expired=True)
+    with pytest.raises(Unavailable, match=r"over an hour ago.* one of controllers \[1\]"):
+        choice(backup, FRIDAY, EMPTY)
+    assert choice(backup, EMPTY, EMPTY) == 0
+    assert choice(backup, *[founded(pending(FRIDAY), FRIDAY, backup)] * 2) == 1
+
+
+def test_nor_is_another_clusters_just_after_a_rekey():
+    theirs = replace(after(FRIDAY, 99, "theirs"), pending=b"it")
+    with pytest.raises(Unavailable, match="under another secret"):
+        in_force({0: FRIDAY, 1: FRIDAY, 2: theirs}, "our new secret")
+
+
 def test_another_clusters_restore_overrules_nothing_here():
     theirs = replace(after(FRIDAY, 99, "theirs"), pending=b"it", overruled=eras_of([FRIDAY]))
     assert choice(theirs, later(FRIDAY, 31), FRIDAY) == 1

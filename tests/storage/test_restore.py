@@ -1,12 +1,15 @@
 """`timeweave restore`, on a lone controller's disk and among real replicas."""
 
 import asyncio
+import itertools
 import json
 import os
 import shutil
 import signal
 import socket
 import sys
+import time
+from contextlib import closing
 from pathlib import Path
 from subprocess import run
 
@@ -16,13 +19,17 @@ from click.testing import CliRunner
 from benchmarks.service import free_addresses
 from tests.storage.replicas import Load, eventually
 from tests.storage.test_bad_disks import keep, power_cycle
+from tests.storage.test_replicated import recover
 from timeweave.cli import main
 from timeweave.control.storage.backups import restore_backup
 from timeweave.control.storage.disk import exclusive
+from timeweave.control.storage.lineage import PENDING_FOR_S
 from timeweave.control.storage.opening import open_storage
+from timeweave.control.storage.replicated import recovery
 from timeweave.control.storage.sealed_file import HighWater
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.control.storage.store import FORMAT_KEY
+from timeweave.errors import InputError
 from timeweave.model.schedule_file import version_of
 from timeweave.remote.statedir import StateDir
 
@@ -117,6 +124,19 @@ def test_it_serves_whatever_the_disk_holds(lone, disk):
     assert lone.start() == b"old"
 
 
+def test_a_restored_copy_knows_its_age_and_the_era_that_it_replaced(lone, monkeypatch):
+    def described():
+        with closing(SqliteStore(lone.data / "store.sqlite")) as store:
+            return store.describe()
+
+    era = described().position.token
+    for _ in range(2):
+        lone.restore()
+        assert (described().has_expired, described().replaced) == (False, era)
+    monkeypatch.setattr(time, "time", itertools.repeat(time.time() + PENDING_FOR_S + 60).__next__)
+    assert described().has_expired
+
+
 def test_it_names_the_files_that_the_backup_has_lost(lone):
     (lone.backup / "blobs" / version_of(b"old")).write_bytes(b"rotten")
     shutil.rmtree(lone.data)
@@ -136,6 +156,11 @@ def of_a_later_release(lone, _):
 
 def of_another_cluster(lone, _):
     lone.state = StateDir.create(lone.data.with_name("theirs"), lone.state.controllers)
+
+
+def made_twice(lone, _):
+    """As `cp -a DATA BACKUP` does if BACKUP is there already."""
+    shutil.copytree(lone.data, lone.backup / lone.data.name)
 
 
 def in_use(folder):
@@ -159,6 +184,7 @@ def beside_a_running_controller(lone, request):
         (lambda lone, _: HighWater(lone.backup / "store.sqlite").write(99), "lost its latest"),
         (of_a_later_release, "upgrade Timeweave"),
         (of_another_cluster, "pass --adopt"),
+        (made_twice, "holds another backup"),
         (in_use("backup"), "a running controller is using"),
         (in_use("data"), "a running controller is using"),
         (beside_a_running_controller, "controllers [0] are running"),
@@ -196,7 +222,7 @@ def test_every_earlier_releases_disk_is_a_backup(lone, tmp_path, file):
         async with open_storage(lone.state, 0, lone.data) as storage:
             return await records(storage.store)
 
-    own = "lineage", "epoch", "pending"
+    own = "lineage", "epoch", "pending", "restored"
     lone.backup = shutil.copytree(file.parent, tmp_path / "earlier")
     assert lone.restore("--adopt")["lost_files"] == []
     store = SqliteStore(lone.backup / file.name)
@@ -240,3 +266,43 @@ def test_it_outranks_the_replicas_later_disks_once_and_for_good(running, tmp_pat
         ]
         assert running.call(index, "get", "undone") is None
         assert any(running.data(index).glob(f"set-aside/*/blobs/{version_of(b'1')}"))
+
+
+@pytest.mark.cluster
+def test_a_restore_on_a_controller_that_was_left_out_undoes_nothing_later(running, tmp_path):
+    running.publish(0, "kept", b"from the backup")
+    assert running.fetch(0, "kept")
+    backup = keep(running, 0, tmp_path / "backup")
+    running.kill(*running.all)
+    for index in 2, 0:
+        restore(backup, running.state, running.data(index))
+    running.start(0, 1)
+    eventually(lambda: all(running.call(index, "status") for index in (0, 1)))
+    assert recover(running, 2).returncode == 0
+    running.publish(0, "since", b"1")
+
+    running.kill(0, 1)
+    running.start(*running.all)
+    eventually(lambda: "have gone on without it" in running.call(0, "status")["detail"])
+    running.kill(2)
+    assert recover(running, 2).returncode == 0
+    running.start(2)  # beside running controllers, it is one more old disk
+    assert [running.fetch(2, key) for key in ("kept", "since")] == [b"from the backup", b"1"]
+    power_cycle(running)
+    assert running.fetch(2, "since") == b"1"
+
+
+def test_it_dials_no_address_of_a_testbed(lone, monkeypatch):
+    """Those exist only inside the testbed. Outside, they may be somebody else's."""
+    dialled = []
+    monkeypatch.setattr(socket, "create_connection", lambda *it: dialled.append(it) or 1 / 0)
+    monkeypatch.setattr(recovery, "peer_session", lambda *it: dialled.append(it) or 1 / 0)
+    state = StateDir.create(lone.data.with_name("bed"), [f"192.0.2.{n}:7400" for n in (1, 2, 3)])
+    with socket.socket(socket.AF_UNIX) as running, state.controller_socket(1) as name:
+        running.bind(name)
+        running.listen()
+        assert "controllers [1] are running" in restore(lone.backup, state, lone.data, "--adopt")
+    assert restore(lone.backup, state, lone.data, "--adopt")["files"] == 1
+    with pytest.raises(InputError, match="testbed"):
+        asyncio.run(recovery.recover_without(state, [2]))
+    assert not dialled

@@ -55,4 +55,4 @@ def restore(backup: Path, state_dir: Path, data: Path, adopt: bool, as_json: boo
         click.echo(f"These files are missing or damaged in it: {', '.join(restored.lost_files)}.")
     if restored.set_aside:
         click.echo(f"What was there is kept in {', '.join(restored.set_aside)}.")
-    click.echo("Now start all the controllers.")
+    click.echo("Now start all the controllers, within an hour.")

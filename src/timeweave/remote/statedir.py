@@ -136,6 +136,11 @@ class StateDir:
             raise InputError(f"there is no controller {index}: this cluster has {count}, from 0")
         return split_address(self.controllers[index])
 
+    @property
+    def has_private_network(self) -> bool:
+        """Whether the controllers' addresses exist only inside a testbed. No command dials them."""
+        return self.sockets and not is_loopback(self.address_of(0)[0])
+
     def new_token(self, name: str, path: str | os.PathLike[str], launch: str = "") -> str:
         """For a granted folder at `path`. Raises InputError for a bad name, or a full folder."""
         token = credentials.sign(self.key("grants"), name, launch)

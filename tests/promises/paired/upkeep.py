@@ -139,7 +139,6 @@ class Operator:
         self._ask("job", "submit", "kept", self._scene.folder / "workload", "--weight", 2)
         stopped = self._stop_controllers(0, 1, 2)
         words = "restore", backup, "--data", self._disk(self._draw.randrange(3))
-        # It looks for controllers at their addresses, which exist only inside the testbed.
         where = {"hosts": ["h0"], "ranks_per_host": 1, "stdout": self._out, "stderr": self._out}
         with self._bed.launch(self._command(*words), **where) as restoring:
             assert restoring.wait(SETTLE_S) == {0: 0}, "see ranks.log"

@@ -8,6 +8,7 @@ import fcntl
 import shutil
 import socket
 import tempfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -15,7 +16,13 @@ import msgspec
 
 from timeweave.control.storage.blobs import stored_names
 from timeweave.control.storage.disk import FILES_FOLDER, STORE_FILE, exclusive
-from timeweave.control.storage.lineage import LINEAGE_KEY, PENDING_KEY, Position
+from timeweave.control.storage.lineage import (
+    LINEAGE_KEY,
+    PENDING_KEY,
+    RESTORED_KEY,
+    Position,
+    Restoration,
+)
 from timeweave.control.storage.opening import check_is_own
 from timeweave.control.storage.sealed_file import (
     ClosedMark,
@@ -29,7 +36,7 @@ from timeweave.control.storage.store import FORMAT_KEY, Entry, why_unreadable
 from timeweave.errors import InputError
 from timeweave.model.schedule_file import version_of
 from timeweave.remote.durable import make_folder, write_durably
-from timeweave.remote.statedir import StateDir, split_address
+from timeweave.remote.statedir import StateDir
 
 CONNECT_S = 2.0
 
@@ -63,9 +70,14 @@ async def restore_backup(
         with contextlib.closing(SqliteStore(data / STORE_FILE, has_peers=True)) as store:
             # After a crash, a lone controller knows of commits that its store must not fall below.
             revision = 1 + max(position.revision, store.latest, HighWater(data / STORE_FILE).read())
+            held = store.describe()
+            restoration = Restoration(
+                time.time(), held.replaced if held.pending else held.position.token
+            )
             marks = {
                 LINEAGE_KEY: msgspec.msgpack.encode(position.continued(cluster, is_restore=True)),
                 PENDING_KEY: contents.head.checksum.encode(),
+                RESTORED_KEY: msgspec.msgpack.encode(restoration),
             }
             entries = contents.entries | {k: Entry(k, v, revision) for k, v in marks.items()}
             await store.copy(revision, list(entries.values()), None)
@@ -78,6 +90,11 @@ def _read(backup: Path) -> Contents:
     if not (backup / STORE_FILE).is_file():
         raise InputError(
             f"{backup} has no {STORE_FILE}: a backup is a copy of a controller's --data"
+        )
+    if inner := min(backup.glob(f"*/{STORE_FILE}"), default=None):
+        raise InputError(
+            f"{backup} holds another backup, {inner.parent}, which is probably newer, since `cp` "
+            "copies into a folder that exists. Restore that one, or move it out of the way"
         )
     with _unless_in_use(backup), tempfile.TemporaryDirectory() as scratch:
         for file in backup.glob(f"{STORE_FILE}*"):
@@ -117,15 +134,19 @@ def _unless_in_use(backup: Path) -> Iterator[None]:
 async def _check_all_stopped(state: StateDir) -> None:
     """One that is out of reach may still run. The restored controller will not join it."""
 
-    def listens(address: str) -> bool:
-        with (
-            contextlib.suppress(OSError),
-            socket.create_connection(split_address(address), CONNECT_S),
-        ):
+    def listens(index: int) -> bool:
+        with contextlib.suppress(OSError):
+            if state.has_private_network:
+                with socket.socket(socket.AF_UNIX) as probe, state.controller_socket(index) as name:
+                    probe.settimeout(CONNECT_S)
+                    probe.connect(name)
+            else:
+                socket.create_connection(state.address_of(index), CONNECT_S).close()
             return True
         return False
 
-    answers = await asyncio.gather(*(asyncio.to_thread(listens, it) for it in state.controllers))
+    indices = range(len(state.controllers))
+    answers = await asyncio.gather(*(asyncio.to_thread(listens, index) for index in indices))
     if running := [index for index, answer in enumerate(answers) if answer]:
         raise InputError(f"controllers {running} are running: stop them all before a restore")
 

@@ -6,6 +6,12 @@ copies are then on one line of history, or provably not.
 
 `timeweave restore` leaves a copy that is *pending*, in an era of its own. It outranks all others,
 once: the store that is founded from it lists every era that any disk had as *overruled*.
+
+The other disks know nothing of a pending copy until then, so they cannot tell a new one from one
+that has lain on an absent or rolled-back disk. It therefore outranks their data only if
+
+1. the others have not begun an era without its controller, which that controller never joined;
+2. it was restored within the last hour, by its own machine's clock, and under the present secret.
 """
 
 from __future__ import annotations
@@ -22,7 +28,10 @@ from timeweave.errors import Unavailable
 
 LINEAGE_KEY = "lineage"
 PENDING_KEY = "pending"  # the checksum of the backup that this copy is. Empty once it is in force
+RESTORED_KEY = "restored"  # a `Restoration`, for as long as the copy is pending
 OVERRULED_KEY = "overruled"
+LEFT_OUT_KEY = "left-out"  # the controllers whose disks were not seen when the latest era began
+PENDING_FOR_S = 3600.0
 KEPT_ERAS = 128  # a disk that has missed more is taken for a stranger's
 KEPT_OVERRULED = 8 * KEPT_ERAS
 _RESTORE = "r"  # in an era's token, which earlier releases pass on unchanged
@@ -72,6 +81,13 @@ class Position(msgspec.Struct, frozen=True):
         return self.leads_to(other) or other.leads_to(self)
 
 
+class Restoration(msgspec.Struct, frozen=True):
+    """What `timeweave restore` notes beside a pending copy. Release 0.7 noted nothing."""
+
+    made_at: float = 0.0  # Unix time
+    replaced: str = ""  # the token of the era that the disk was in
+
+
 class Copy(msgspec.Struct, frozen=True):
     """What one disk holds."""
 
@@ -83,6 +99,9 @@ class Copy(msgspec.Struct, frozen=True):
     rows: frozenset[tuple[int, int]] = frozenset()  # if it has no lineage: revisions and hashes
     pending: bytes = b""  # these two are its records under `PENDING_KEY` and `OVERRULED_KEY`
     overruled: tuple[str, ...] = ()
+    left_out: tuple[int, ...] = ()  # as under `LEFT_OUT_KEY`
+    has_expired: bool = False  # it has been pending for too long
+    replaced: str = ""  # as in `Restoration`
 
     @property
     def view(self) -> Position:
@@ -111,14 +130,29 @@ def _own(copies: Mapping[int, Copy], cluster: str) -> Mapping[int, Copy]:
     return {i: copies[i] for i, its in named.items() if its == cluster} or copies
 
 
+def _doubts(copies: Mapping[int, Copy], cluster: str) -> dict[int, str]:
+    """For each pending copy that was never in force: why it may be an old one, or nothing."""
+    own = _own(copies, cluster)
+
+    def has_ended(copy: Copy) -> bool:
+        return any(other.has_ended(copy.position.token) for other in own.values())
+
+    at_stake = [it for it in copies.values() if it.position.revision and not it.pending]
+    latest = [it for it in at_stake if not has_ended(it)]
+
+    def doubt(index: int, copy: Copy) -> str:
+        if any(index in it.left_out and it.position.token != copy.replaced for it in latest):
+            return "the others have gone on without it"
+        if at_stake and copy.position.lineage[-1].cluster != cluster:
+            return "that was under another secret"
+        return "that was over an hour ago" if at_stake and copy.has_expired else ""
+
+    return {i: doubt(i, it) for i, it in own.items() if it.pending and not has_ended(it)}
+
+
 def pending_restore(copies: Mapping[int, Copy], cluster: str) -> int | None:
     """The controller on which a backup waits to be put in force. Raises Unavailable if two do."""
-    own = _own(copies, cluster)
-    pending = {
-        index: copy.pending
-        for index, copy in own.items()
-        if copy.pending and not any(other.has_ended(copy.position.token) for other in own.values())
-    }
+    pending = {i: copies[i].pending for i, doubt in _doubts(copies, cluster).items() if not doubt}
     if len(set(pending.values())) > 1:
         raise Unavailable(
             f"different backups have been restored on controllers {sorted(pending)}: restore the "
@@ -155,6 +189,13 @@ def in_force(copies: Mapping[int, Copy], cluster: str) -> int:
     """
     if (restored := pending_restore(copies, cluster)) is not None:
         return restored
+    for index, doubt in _doubts(copies, cluster).items():
+        others = sorted(i for i, it in copies.items() if it.position.revision and not it.pending)
+        raise Unavailable(
+            f"a backup was restored on controller {index}, but {doubt}, so it may undo later "
+            f"changes. To drop the backup, stop controller {index}, empty its --data and start it. "
+            f"To put the backup in force, stop all and restore it on one of controllers {others}"
+        )
     copies = _without_overruled(copies, cluster)
     damaged = [index for index, copy in copies.items() if copy.damaged]
     if 2 * len(damaged) > len(copies):

@@ -13,7 +13,7 @@ from timeweave.control.lifetimes import run_until_closed
 from timeweave.control.storage.blobs import Blobs
 from timeweave.control.storage.disk import FILES_FOLDER, STORE_FILE, exclusive
 from timeweave.control.storage.files import LocalDisk
-from timeweave.control.storage.lineage import LINEAGE_KEY, PENDING_KEY, Position
+from timeweave.control.storage.lineage import LINEAGE_KEY, PENDING_KEY, RESTORED_KEY, Position
 from timeweave.control.storage.replicated.store import open_replica
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.control.storage.store import FORMAT_KEY, Store, new_epoch, why_unreadable
@@ -80,7 +80,7 @@ async def _begin_alone(store: SqliteStore, cluster: str) -> None:
     lineage = store.describe().position.continued(cluster)
     changes = {LINEAGE_KEY: msgspec.msgpack.encode(lineage)} | new_epoch()
     if store.value(PENDING_KEY):
-        changes[PENDING_KEY] = b""
+        changes[PENDING_KEY] = changes[RESTORED_KEY] = b""
     try:
         await store.commit(changes)
     except Unavailable:  # on a full disk it can still give agents their schedules

@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 import logging
 import threading
+import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -21,12 +22,16 @@ import msgspec
 from timeweave.control.storage import aside
 from timeweave.control.storage.disk import HUNG, Watchdog
 from timeweave.control.storage.lineage import (
+    LEFT_OUT_KEY,
     LINEAGE_KEY,
     OVERRULED_KEY,
+    PENDING_FOR_S,
     PENDING_KEY,
+    RESTORED_KEY,
     Copy,
     Lineage,
     Position,
+    Restoration,
 )
 from timeweave.control.storage.sealed_file import (
     ClosedMark,
@@ -129,7 +134,7 @@ class SqliteStore(Store):
             head, lineage = self._contents.head, self._contents.entries.get(LINEAGE_KEY)
             unproven = [] if lineage else list(self._contents.entries.values())
         position = Position.of(lineage.value if lineage else None, head.revision)
-        overruled = self.value(OVERRULED_KEY)
+        pending, restored = self.value(PENDING_KEY) or b"", self._record(RESTORED_KEY, Restoration)
         return Copy(
             position,
             Position.of(head.promise, 0).lineage,
@@ -137,9 +142,16 @@ class SqliteStore(Store):
             self._damaged and not head.revision,
             bool(self._orphans),
             frozenset((entry.revision, digest_of([entry])) for entry in unproven),
-            self.value(PENDING_KEY) or b"",
-            msgspec.msgpack.decode(overruled, type=tuple[str, ...]) if overruled else (),
+            pending,
+            self._record(OVERRULED_KEY, tuple[str, ...]),
+            self._record(LEFT_OUT_KEY, tuple[int, ...]),
+            bool(pending) and abs(time.time() - restored.made_at) > PENDING_FOR_S,
+            restored.replaced,
         )
+
+    def _record(self, key: str, kind: type[T]) -> T:
+        value = self.value(key)
+        return msgspec.msgpack.decode(value, type=kind) if value else kind()
 
     async def copy(self, revision: int, entries: list[Entry], deleted: list[str] | None) -> None:
         """Follow another store to `revision`. With no `deleted`, `entries` replace everything."""

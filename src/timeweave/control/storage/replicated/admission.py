@@ -98,9 +98,15 @@ class Sponsors:
         return [report for report in able if report.generation == number]
 
     async def check_nothing_pending(self, cluster: str) -> None:
-        """Raises Unavailable if joining would replace a backup that has yet to be put in force."""
-        own = self._mirror.describe()
-        if own.pending and pending_restore({0: own, 1: await self._any().describe()}, cluster) == 0:
+        """Raises Unavailable if joining would replace a backup that can still be put in force.
+
+        One that may be old is set aside, like any other history.
+        """
+        index, own = self._neighbours.own_index, self._mirror.describe()
+        if not own.pending:
+            return
+        sponsor = self._any()
+        if pending_restore({index: own, sponsor.index: await sponsor.describe()}, cluster) == index:
             raise Unavailable(
                 "a backup has been restored here, but the other controllers have kept running: "
                 "restart them all at once, or empty this --data to drop the backup"

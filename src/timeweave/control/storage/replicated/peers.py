@@ -104,6 +104,7 @@ class Order(msgspec.Struct, frozen=True):
     begins_epoch: bool = msgspec.field(default=False, name="is_restore")
     overruled: tuple[str, ...] = ()  # if that copy is a backup: see `lineage`
     is_partial: bool = False  # some controllers were not halted, and may be running
+    left_out: tuple[int, ...] = ()  # the controllers whose disks were not seen
 
 
 class Records(msgspec.Struct, frozen=True):

@@ -137,8 +137,9 @@ async def recover(
         begins_epoch = is_restore or 2 * sum(r.proven for r in final if r.index in behind) <= count
         lineage = position.continued(cluster, is_restore or 2 * len(behind) <= count)
         terms = lineage, source, position, begins_epoch, overruled
+        left_out = tuple(index for index in range(count) if index not in copies)
         orders = {
-            r.index: Order(r.life, generation, *terms, len(peers) < count and not skipped)
+            r.index: Order(r.life, generation, *terms, bool(left_out) and not skipped, left_out)
             for r in final
         }
         answers = await asyncio.gather(*(_promise(peer, orders[peer.index]) for peer in peers))
@@ -204,6 +205,11 @@ async def recover_without(state: StateDir, lost: Collection[int], timeout_s: flo
     """The operator's way on when some controllers will not return. Returns as `recover`."""
     for index in lost:
         state.address_of(index)
+    if state.has_private_network:
+        raise InputError(
+            f"{state.path} is a testbed's folder, and its controllers' addresses exist only inside "
+            "it: bring the missing controllers back with `timeweave fault heal`"
+        )
     if 2 * len(set(lost)) >= len(state.controllers):
         raise InputError(
             "a majority of the controllers must be running: start new ones with empty disks at "
