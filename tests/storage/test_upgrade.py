@@ -56,4 +56,4 @@ def test_no_earlier_release_can_read_the_settings_once_this_one_has_led():
     (entry,) = asyncio.run(stored_settings())
     with pytest.raises(msgspec.ValidationError):
         msgspec.msgpack.decode(entry.value, type=ClusterSettings)
-    assert store.value("format") == b"5"  # 0.6.0 reads up to 4, and would lose our revisions
+    assert store.value("format") == b"6"  # 0.7.0 reads up to 5, and would lose our new fields

@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from timeweave.control.waking import Signal
 from timeweave.errors import InputError, TimeweaveError
 
-FORMAT_VERSION = 5  # raise it in each release whose records gain a field or an encoding
+FORMAT_VERSION = 6  # raise it in each release whose records gain a field or an encoding
 FORMAT_KEY = "format"
 # Releases up to 0.3 look at the format only as they start. None can read this as a record, so none
 # can lead and write records back without the fields that it does not know.
