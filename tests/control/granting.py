@@ -94,10 +94,13 @@ class Keeper:
         try:
             while True:
                 with contextlib.suppress(TimeweaveError):
+                    is_asked = True
                     with contextlib.suppress(Refused):  # its host has left the topology
                         beat = Heartbeat(self.agent, Counters())
-                        await self.call(Kind.HEARTBEAT, beat, HeartbeatAnswer, 5)
-                    await self.grants.compare()
+                        answer = await self.call(Kind.HEARTBEAT, beat, HeartbeatAnswer, 5)
+                        is_asked = answer.compare_grants
+                    if is_asked:  # as a real agent, which says nothing unasked
+                        await self.grants.compare()
                     self.rounds += 1
                 await asyncio.sleep(0.05)
         finally:

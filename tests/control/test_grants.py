@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import http.client
 import json
 import os
 import shutil
@@ -25,6 +26,7 @@ from timeweave.control.state import grants
 from timeweave.errors import CollectiveError, InputError, Unavailable
 from timeweave.model.faults import Fault
 from timeweave.remote import credentials, grants_file
+from timeweave.remote.admin import JobRequest
 from timeweave.remote.connection import Controllers, Refused
 from timeweave.remote.line import Joins, Kind, Replies
 from timeweave.remote.rendezvous import PATH, Answer, Join
@@ -124,6 +126,45 @@ def test_a_revocation_outlasts_the_loss_of_every_record_while_those_who_know_are
         assert is_kept_waiting(cluster.bob)
         with cluster.keepers.awake(0):
             assert (admits(cluster.bob), admits(cluster.ann)) == (False, True)
+
+
+@pytest.mark.parametrize("knows", ["the store", "another agent"])
+def test_an_agent_hears_of_a_revocation_though_the_leader_has_no_list(tmp_path, knows):
+    cluster = Cluster(tmp_path, hosts=5)
+    cluster.revoke_bob(0, 1, 2)
+    cluster.keepers.restart(1, 2, 3)
+    if knows == "another agent":
+        cluster.roll_back()
+    held, (ann, bob) = cluster.keepers[4].grants, (cluster.ann, cluster.bob)
+    with cluster.running(4), cluster.keepers.awake(*[0] * (knows == "another agent")):
+        eventually(lambda: held.revocation(bob.token("api")), timeout_s=10)
+        assert held.allows(ann.token("api")) and is_kept_waiting(ann)
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "body"),
+    [
+        ("PUT", "/v1/jobs/mine", JobRequest("all-to-all", size=3 << 10, wait=False)),
+        ("POST", PATH, Join("job", "[bob]g", "ticket", "r0s1", 1, (0,), 2)),
+    ],
+    ids=["submit", "join"],
+)
+def test_a_request_that_began_before_a_revocation_does_nothing_after_it(
+    cluster, method, path, body
+):
+    data = msgspec.json.encode(body)
+    with cluster.running(0, 1, 2):
+        assert admits(cluster.bob)
+        connection = http.client.HTTPConnection(*cluster.state.address_of(0), timeout=30)
+        with contextlib.closing(connection):
+            headers = {"Authorization": cluster.bob.authorization, "Content-Length": len(data)}
+            connection.request(method, path, data[:-1], headers)
+            assert admits(cluster.bob)  # by now the leader has checked the first request too
+            command(cluster.state, "revoke", "bob")
+            connection.send(data[-1:])
+            response = connection.getresponse()
+            assert (response.status, b"revoked" in response.read()) == (403, True)
+        assert not cluster.service.call("GET", "/v1/jobs")
 
 
 def test_revoke_is_not_done_until_half_of_the_hosts_know(cluster):

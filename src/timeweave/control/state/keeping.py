@@ -12,7 +12,8 @@ memory, and it names its *keepers*: the topology's hosts.
    an old list back always include one that points to their successors.
 4. Otherwise only the operator's file makes a list.
 
-What a disk or a single agent remembers is used only to keep revoked grants out, and to warn.
+What a disk or a single agent remembers is used only to keep revoked grants out, and to warn. So a
+leader with no list can take grants off an agent's list, but never adds one.
 """
 
 from __future__ import annotations
@@ -64,6 +65,11 @@ class Keeping:
         """The list, or else all that the store and the hosts have shown, which proves nothing."""
         self._rumour = self._rumour or _union(self._rumours.values())
         return self.grants or self._rumour
+
+    def without_revoked(self, held: GrantList) -> GrantList | None:
+        """An agent's list less the grants that are known to be revoked. None if it has none."""
+        revoked = list(filter(self.remembered().has_revoked, held.allowed))
+        return _listed(held.allowed, (*held.revoked, *revoked), held.keepers) if revoked else None
 
     def recoverable(self, present: str) -> GrantList | None:
         """Rule 1. None until enough hosts have shown a list."""
