@@ -84,6 +84,19 @@ def test_only_the_administrator_raises_a_weight_and_the_job_stays_the_users(serv
     assert ((job := service.settle()["train"]).owner, job.weight) == ("ann", 3)
 
 
+@pytest.mark.parametrize("way", ["revision", "version", "planned again"])
+def test_a_removed_job_that_is_rolled_back_is_its_owners_again(service, ann, workload, way):
+    command(ann, "job", "submit", "train", workload)
+    job = service.settle()["train"]
+    command(ann, "job", "remove", "train")
+    if way == "planned again":
+        (service.folder / "data/blobs" / job.version).unlink()
+    which = [job.version] if way == "version" else ["train", "--to", job.revision]
+    command(service.state, "schedule", "rollback", *which)
+    assert service.settle()["train"].owner == "ann"
+    command(ann, "job", "submit", "train", workload)
+
+
 def test_one_user_cannot_fill_the_table_of_jobs(service, ann, workload, monkeypatch):
     monkeypatch.setattr(jobs, "MAX_JOBS_A_USER", 1)
     for _ in range(2):

@@ -10,6 +10,8 @@ from math import prod
 from timeweave.errors import InputError
 from timeweave.model.limits import MAX_NAME_LENGTH, MAX_NODES
 
+MAX_LENGTH = MAX_NODES * (MAX_NAME_LENGTH + 3)  # each name with its quotes and a comma
+
 _QUOTED = re.compile(r'"(?:[^"]|"")*"')
 _PATTERN = re.compile(rf"{_QUOTED.pattern}(?![^\s,])|(?:[^\s,\[\]]|\[[^\[\]]*\])+")
 _NEEDS_QUOTES = re.compile(r'[\s,\[\]"]')
@@ -24,6 +26,8 @@ def expand(text: str) -> list[str]:
     wide as its first number, so `[08-10]` gives 08, 09 and 10. A name in double quotes stands
     as it is, with `""` for a quote.
     """
+    if len(text) > MAX_LENGTH:
+        raise InputError(f"{text[:80]!r} is longer than a list of {MAX_NODES:,} names may be")
     if _PATTERN.sub("", text).replace(",", "").strip():
         raise InputError(f"the brackets in {text[:80]!r} do not match")
     names: list[str] = []

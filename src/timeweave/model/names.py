@@ -10,6 +10,7 @@ import numpy as np
 from timeweave.errors import InputError
 from timeweave.model import hostlist
 from timeweave.model.documents import first_repeat, require, unknown
+from timeweave.model.limits import MAX_NODES
 from timeweave.model.topology import Topology
 
 
@@ -36,7 +37,9 @@ def find_switch(topology: Topology, name: str) -> int:
 def find_hosts(topology: Topology, lists: str | Iterable[str]) -> tuple[int, ...]:
     """The hosts in some names or Slurm host lists, in order. None may come twice."""
     hosts: list[int] = []
-    for text in [lists] if isinstance(lists, str) else lists:
+    texts = [lists] if isinstance(lists, str) else list(lists)
+    require(len(texts) <= MAX_NODES, f"it has more than the limit of {MAX_NODES:,} entries")
+    for text in texts:
         names = [text] if text in topology.index else hostlist.expand(text)
         hosts += (find_host(topology, name) for name in names)
         if len(hosts) > len(topology.hosts):

@@ -14,6 +14,7 @@ from timeweave.remote.telemetry import Wait
 
 DEFAULT_JOB = "default"
 MAX_UPLOAD_BYTES = 512 << 20  # a schedule, or a job with its matrix
+MAX_JOB_ITEMS = 4_000_000  # in all of a job's lists. Decoding them holds the leader up for 0.3 s
 
 Weight = Annotated[float, msgspec.Meta(ge=1e-3, le=1e3)]
 NamedLink = tuple[str, str, int]  # from, to, and its place among the links between those two

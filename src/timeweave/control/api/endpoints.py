@@ -93,7 +93,10 @@ async def _read(request: web.Request, limit_bytes: int = MAX_BODY_BYTES) -> byte
 
 
 async def _body(request: web.Request, into: type[T], limit_bytes: int = MAX_BODY_BYTES) -> T:
-    data = await _read(request, limit_bytes)
+    return _decode(await _read(request, limit_bytes), into)
+
+
+def _decode(data: bytes, into: type[T]) -> T:
     try:
         body = msgspec.json.decode(data or b"{}", type=into)
         msgspec.msgpack.encode(body)  # as records and tasks are, so that they can hold it
@@ -187,6 +190,7 @@ async def get_topology(leader: Leader, request: web.Request) -> object:
 async def join_group(leader: Leader, request: web.Request) -> object:
     """From a rank whose agent is gone or silent. All others ask through its line."""
     body, owner = await _read(request), name_of(request)
+    leader.grants.require_allowed(grant_in(token_of(request)))  # the body may have been slow
     return msgspec.Raw(await leader.rendezvous.join(body, owner, request.task))
 
 
@@ -302,7 +306,11 @@ async def list_jobs(leader: Leader, request: web.Request) -> object:
 @endpoint("PUT", "/v1/jobs/{name}", for_launches=True, resumes=True)
 async def submit_job(leader: Leader, request: web.Request) -> object:
     name, user = request.match_info["name"], _user_of(request)
-    job = await _body(request, admin.JobRequest, admin.MAX_UPLOAD_BYTES)
+    data = await _read(request, admin.MAX_UPLOAD_BYTES)
+    if data.count(b",") > admin.MAX_JOB_ITEMS:  # a matrix is one item, since base64 has no commas
+        raise Refused(f"the job's lists pass the limit of {admin.MAX_JOB_ITEMS:,} items", 413)
+    job = _decode(data, admin.JobRequest)
+    del data  # the answer may be minutes away
     if user and name not in leader.catalog.jobs:  # a name stays in use between launches
         launches = await leader.rendezvous.launches()
         if any(it.job == name and foreign(user, it.group) for it in launches):

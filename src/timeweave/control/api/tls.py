@@ -20,6 +20,7 @@ from timeweave.machine import cores
 MOST_THREADS = 8  # with more, the loop's own work for each caller would be the limit anyway
 QUEUED_A_THREAD = 8  # steps of handshakes; other callers wait where they can still be turned away
 HANDSHAKE_S = 60.0
+CLOSING_S = 30.0  # for a caller to read what is left, as in asyncio
 RECORD_BYTES, RECORDS_A_TURN = 1 << 14, 16
 HIGH_WATER_BYTES = 1 << 18  # unsent, from which a protocol is told to pause
 
@@ -89,6 +90,8 @@ class Transport(asyncio.Transport):
         self._loop = asyncio.get_running_loop()
         self._unsent: deque[memoryview] = deque()
         self._unsent_bytes, self._is_paused, self._is_closing = 0, False, False
+        self._is_reading = False
+        self._closing: asyncio.TimerHandle | None = None
         self.resume_reading()
         protocol.connection_made(self)
 
@@ -102,11 +105,13 @@ class Transport(asyncio.Transport):
         return self._is_closing
 
     def pause_reading(self) -> None:
+        self._is_reading = False
         if not self._is_closing:
             self._loop.remove_reader(self._descriptor)
 
     def resume_reading(self) -> None:
         if not self._is_closing:
+            self._is_reading = True
             self._loop.add_reader(self._descriptor, self._read)
 
     def writelines(self, pieces: Iterable[bytes | bytearray | memoryview]) -> None:
@@ -124,7 +129,9 @@ class Transport(asyncio.Transport):
             self._protocol.pause_writing()
 
     def close(self) -> None:
-        """Once all that has been written has left."""
+        """Once all that has been written has left, or the caller has had its time to read it."""
+        if self._unsent and not self._is_closing:
+            self._closing = self._loop.call_later(CLOSING_S, self.abort)
         self.pause_reading()
         self._is_closing = True
         if not self._unsent and self._sock.fileno() >= 0:
@@ -134,7 +141,10 @@ class Transport(asyncio.Transport):
 
     def abort(self, error: OSError | None = None) -> None:
         self._is_closing, self._unsent_bytes = True, 0
+        self._is_reading = False
         self._unsent.clear()
+        if self._closing:
+            self._closing.cancel()
         if self._sock.fileno() >= 0:
             self._loop.remove_reader(self._descriptor)
             self._loop.remove_writer(self._descriptor)
@@ -142,21 +152,28 @@ class Transport(asyncio.Transport):
             self._loop.call_soon(lambda: self._protocol.connection_lost(error))
 
     def _read(self) -> None:
-        """Each read takes a whole record, so nothing is left in OpenSSL where no poll sees it."""
+        """Read until there is no more, if need be over several turns of the loop.
+
+        uvloop calls a reader only once for a socket that has been reset, so a reader that left data
+        unread would never see the end. Each read takes a whole record, and leaves none in OpenSSL.
+        """
         pieces: list[bytes] = []
+        has_ended = False
         try:
-            while piece := self._sock.recv(RECORD_BYTES):
-                pieces.append(piece)
-                if len(piece) < RECORD_BYTES or len(pieces) == RECORDS_A_TURN:
-                    break
+            while self._is_reading and not has_ended and len(pieces) < RECORDS_A_TURN:
+                pieces.append(self._sock.recv(RECORD_BYTES))
+                has_ended = not pieces[-1]
         except _NOT_YET:
-            piece = b"more"
+            pass
         except OSError:
-            piece = b""
-        if pieces:
-            self._protocol.data_received(b"".join(pieces))
-        if not piece:
+            has_ended = True
+        if data := b"".join(pieces):
+            self._protocol.data_received(data)
+        if has_ended:
             self.abort()
+        elif len(pieces) == RECORDS_A_TURN and self._is_reading:
+            self._loop.remove_reader(self._descriptor)  # watching it anew gives another call
+            self._loop.add_reader(self._descriptor, self._read)
 
     def _send(self) -> bool:
         """False if some must wait."""

@@ -289,7 +289,8 @@ class Assignments:
         history = (*(old for old in job.history if old != answer.version), answer.version)
         job = replace(job, answer=answer, requests=(), history=history[-MAX_HISTORY:])
         since = self._cluster.settings.topology_since
-        number = catalog.revisions.append(name, replace(revision, topology_since=since))
+        revision = replace(revision, topology_since=since, owner=job.owner)
+        number = catalog.revisions.append(name, revision)
         catalog.put_job(name, replace(job, present_revision=number, previous_revision=previous))
 
     def _conditions(

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 from contextlib import AsyncExitStack
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -88,7 +89,7 @@ class Choices(Desk):
 
         def pin(plans: list[Plan]) -> JobInfo:
             require_no_change()
-            job = self._admit(name, plans, old.answer.extent)
+            job = self._admit(name, plans, old.answer.extent, old.owner)
             lead = old.answer.lead
             order = [lead, *(n for n in range(len(plans)) if n != lead)]
             # The planner stays free to better a fallback that nobody chose.
@@ -154,10 +155,12 @@ class Choices(Desk):
         old = next((it for it in self._assignments.plans_with(version) if it.job == name), old)
         old = self._catalog.plans[keys.pop()] if keys else old
         is_whole = any(len(it.plans) == 1 and not it.shape for it in answers)
+        owner = next((it.owner for job, _, it in reversed(uses) if job == name), "")
         async with AsyncExitStack() as files:
             plan = await self._carry(files, name, old, False)
             self._require_topology(topology)
-            return change.once(subject_of(name), lambda: self._pin_one(name, plan, is_whole, True))
+            pin = partial(self._pin_one, name, plan, is_whole, is_stored=True, owner=owner)
+            return change.once(subject_of(name), pin)
 
     async def _carry(self, files: AsyncExitStack, name: str, old: Plan, is_group: bool) -> Plan:
         """A job may have thousands of groups, so none is verified twice on one topology."""
@@ -224,19 +227,24 @@ class Choices(Desk):
         require(len(names) < 2, f"name the job: it could be {' or '.join(sorted(names))}")
         return min(names, default=DEFAULT_JOB)
 
-    def _admit(self, name: str, plans: Sequence[Plan], extent: Demand | None) -> Job:
+    def _admit(self, name: str, plans: Sequence[Plan], extent: Demand | None, owner: str) -> Job:
         self._planning.refresh()
-        job = self._jobs.admit(name, [it.demand for it in plans], extent)
+        job = self._jobs.admit(name, [it.demand for it in plans], extent, owner)
         for plan in plans:
             if (now := self._assignments.alone(plan.demand)).breaks(plan):
                 raise CannotRun(now.broken_link(plan), 409)
         return job
 
     def _pin_one(
-        self, name: str, plan: Plan, is_whole: bool = False, is_stored: bool = False
+        self,
+        name: str,
+        plan: Plan,
+        is_whole: bool = False,
+        is_stored: bool = False,
+        owner: str = "",
     ) -> JobInfo:
-        """`is_whole` if it has been that job's only call."""
-        job = self._admit(name, [plan], None)
+        """`is_whole` if it has been that job's only call. `owner` is as in `Jobs.admit`."""
+        job = self._admit(name, [plan], None, owner)
         answer, plans = (Answer(), [plan]) if is_whole else self._with_one(name, job, plan)
         revision = Revision("rollback" if is_stored else "publish", answer, None, chosen=True)
         return self._pin(name, job, revision, plans, [plans[answer.lead]])

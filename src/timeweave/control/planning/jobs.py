@@ -163,11 +163,11 @@ class Jobs:
     async def _bound(self, demand: Demand, basis: Basis) -> float:
         return await self.in_worker(tasks.Bound(await self._planning.problem(demand, basis)), float)
 
-    def admit(self, name: str, demands: Sequence[Demand], extent: Demand | None) -> Job:
-        """The job's record, if it may have these ranks."""
+    def admit(self, name: str, demands: Sequence[Demand], extent: Demand | None, owner: str) -> Job:
+        """The job's record, if it may have these ranks. If it is new, it belongs to `owner`."""
         jobs, topology = self._catalog.jobs, self._cluster.topology
         require(name in jobs or len(jobs) < MAX_JOBS, f"there are {MAX_JOBS} jobs; remove some")
-        job = jobs.get(name, Job())
+        job = jobs.get(name, Job(owner=owner))
         had = self._catalog.demands_in(job.answer)
         if active := self._assignments.active.get(name):
             had += (demand for demand, need in active.needs.items() if need.groups)

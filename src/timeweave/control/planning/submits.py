@@ -108,7 +108,9 @@ class Submits(Desk):
     ) -> str:
         """Store a request for the planner. Returns its receipt."""
         self._jobs.require_allowed(name, user, weight)
-        catalog, job = self._catalog, self._jobs.admit(name, company.demands, company.extent)
+        catalog = self._catalog
+        owner = self._versions.revision(name, back.to).owner if back else user
+        job = self._jobs.admit(name, company.demands, company.extent, owner)
         pending = sum(bool(other.requests) for other in catalog.jobs.values())
         if not job.requests and pending >= MAX_PENDING:
             raise Refused(f"{MAX_PENDING} requests are already waiting for the planner", 429)
@@ -123,8 +125,7 @@ class Submits(Desk):
         if request.promised and len(earlier) >= MAX_PROMISED:
             raise Refused(f"{MAX_PROMISED} requests for {name!r} are already waiting", 429)
         catalog.requests[row_of(name, tag)] = company
-        owner = user or job.owner
-        catalog.put_job(name, replace(job, requests=(*earlier, request), owner=owner))
+        catalog.put_job(name, replace(job, requests=(*earlier, request)))
         return f"{tag}@{request.submitted_at!r}"
 
     def _ask_again(self, name: str, request: Request) -> None:
@@ -188,8 +189,12 @@ class Submits(Desk):
         hosts = hosts or [h for h in topology.hosts if h.ranks and h.name not in drained]
         with naming("no_relay"):
             no_relay = sorted(find_hosts(topology, request.no_relay))
-        for link in request.avoid_links:
-            require(self._cluster.links_named(link), f"avoid_links: the cluster has no {link}")
+        avoided = dict.fromkeys(request.avoid_links)
+        for number, link in enumerate(avoided, 1):
+            if not self._cluster.links_named(link):
+                raise InputError(f"avoid_links: the cluster has no {str(link)[:600]}")
+            if number % CHECKED_AT_ONCE_LINKS == 0:
+                await asyncio.sleep(0)
         matrix = request.matrix or b""
         demand = Demand(
             request.collective,
@@ -198,7 +203,7 @@ class Submits(Desk):
             request.size,
             await name_of(matrix) if matrix else "",
             request.varying,
-            tuple(sorted(set(request.avoid_links))),
+            tuple(sorted(avoided)),
             tuple(topology.names[host] for host in no_relay),
             MESSAGE_COST_S if request.message_cost_s is None else request.message_cost_s,
             request.experts,

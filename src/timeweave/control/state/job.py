@@ -92,6 +92,7 @@ class Revision(msgspec.Struct, frozen=True):
     back: Return | None = None
     gap: str = ""  # why its request is not known
     topology_since: int = 0  # as in the cluster's settings when it was made
+    owner: str = ""  # the job's at that time, who gets it back if it is removed and rolled back
 
 
 class Job(msgspec.Struct, frozen=True):
