@@ -1,12 +1,14 @@
 """Frames as datagrams, between pumps in memory. harness/wires.h has a worse network."""
 
 from collections import Counter
+from math import inf
 
 import numpy as np
 import pytest
 
 from tests.pump.rig import Host, Rig, lane_to, noise, stream
 from timeweave.errors import TimeweaveError
+from timeweave.pump.program import Builder
 from timeweave.pump.tables import RECEIVE, SEND, Flags
 
 SIZE, FRAME_BYTES, PORTS, HEAD_BYTES = 1 << 20, 100_000, 16, 48
@@ -302,3 +304,30 @@ def test_so_does_one_that_has_said_that_it_is_behind(rig, monkeypatch):
     far.output(0)
     run_for(rig, 0.3)
     assert 2 <= scouts_in(near, 0.75).total() <= 4
+
+
+def paced_swap(peer):
+    """Sends the first half of its buffer over its whole timetable, and receives the second."""
+    builder, starts = Builder(1), np.arange(0, SIZE, 1 << 14)
+    lengths = np.full(len(starts), 1 << 14)
+    builder.segments(0, 0, 2 * SIZE)
+    builder.rows(SEND, lengths, peer=peer, key=starts, source=starts, due_s=starts / SIZE)
+    builder.rows(RECEIVE, lengths, peer=peer, key=starts, target=SIZE + starts)
+    return builder
+
+
+@pytest.mark.parametrize("stands_from_s", [0, 0.3])
+def test_a_step_that_stood_still_goes_on_once_its_pace_is_raised(rig, stands_from_s):
+    """Frames fall due while it stands, so their turns are worked out at that speed."""
+    buffers = [noise(2 * SIZE, seed) for seed in (0, 1)]
+    runs = [
+        host.start(paced_swap(1 - me), [buffers[me]], [host.path(1 - me)])
+        for me, host in enumerate(rig.hosts[:2])
+    ]
+    run_for(rig, stands_from_s)
+    runs[0].pace(1e-6, inf, 0.5)
+    run_for(rig, 0.2)
+    runs[0].pace(1, inf)
+    run_for(rig, 1.5)
+    assert all(run.whole and not run.progress().unacknowledged for run in runs)
+    assert (buffers[1][SIZE:] == buffers[0][:SIZE]).all()

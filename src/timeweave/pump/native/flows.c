@@ -52,9 +52,9 @@ static void count_frames(Pump *pump, const Run *run) {
 }
 
 /* A step opens with the window that its timetable needs, unless the last one ended with less. */
-static void begin(Pump *pump, Run *run) {
+static void fit_to_pace(Pump *pump, const Run *run) {
     Spray *spray = pump->spray;
-    Flow *flow = run->flow = flow_of(pump, run->start.group);
+    Flow *flow = run->flow;
     double bytes = 1, latencies = 0, busy_s = 0, slowest = INFINITY;
     for (const Task *task = run->tasks; task < run->tasks + run->program->send_count; task++) {
         const Path *path = run->net->paths[task->own];
@@ -64,22 +64,35 @@ static void begin(Pump *pump, Run *run) {
         busy_s += length / (path->bytes_per_s * path->lane_count);
     }
     bool is_new = !flow->span_s;
-    flow->users++, flow->run = run;
-    flow->step = (uint16_t)((run->start.group + run->start.step * 0x9E3779B9u + run->start.tag) % UINT16_MAX + 1);
-    flow->span_s = 1 / run->start.speed, flow->progress = flow->lag = flow->lag_s = 0;
+    flow->span_s = 1 / run->start.speed;
     flow->queue_s = target_at(flow, bytes / busy_s), flow->deepest_s = target_at(flow, slowest);
     flow->sparse_frames = fmax(flow->span_s * slowest / (SPARSE_QUEUES * FULL_QUEUE_BYTES), SPARSE_FRAMES);
-    flow->front.step = 0;
-    if (queues_show(spray, flow)) count_frames(pump, run);
     flow->trip_s = 2 * latencies / bytes + 3 * spray->noise_s + flow->queue_s + 4 * spray->given.datagram_bytes * busy_s / bytes;
     flow->usual_trip_s = flow->trip_s;
     flow->slack = within(SLACK_TARGETS * (flow->queue_s + spray->noise_s) / flow->trip_s, LEAST_SLACK, 1);
     bytes = bytes * run->coding.ratio + fmin(flow->passed_bytes, MOST_PASSED * bytes); /* it is likely to relay as much again */
-    flow->passed_bytes = 0, flow->is_opening = false;
     double usual_bytes = bytes * fmin(flow->trip_s / flow->span_s, 1) + spray->given.datagram_bytes;
     flow->usual_bytes = usual_bytes * flow->span_s;
     flow->least_bytes = fmax(LEAST_WINDOW * usual_bytes, spray->given.datagram_bytes);
     flow->window_bytes = is_new ? usual_bytes : within(flow->window_bytes, LEAST_OPENING * usual_bytes, slackened(flow, MOST_OPENING) * usual_bytes);
+}
+
+static void begin(Pump *pump, Run *run) {
+    Flow *flow = run->flow = flow_of(pump, run->start.group);
+    flow->users++, flow->run = run;
+    flow->step = (uint16_t)((run->start.group + run->start.step * 0x9E3779B9u + run->start.tag) % UINT16_MAX + 1);
+    flow->progress = flow->lag = flow->lag_s = flow->front.step = 0;
+    fit_to_pace(pump, run);
+    flow->passed_bytes = 0, flow->is_opening = false;
+    if (queues_show(pump->spray, flow)) count_frames(pump, run);
+}
+
+/* The time until which a flow sleeps was worked out at the old pace, which may have been a standstill. */
+void flow_repace(Pump *pump, Run *run) {
+    Flow *flow = run->flow;
+    if (!flow || flow->run != run) return;
+    if (flow->span_s * run->start.speed > REFIT_FROM) fit_to_pace(pump, run), flow->free_s = 0;
+    if (!list_empty(&flow->line) && run->start.speed > WAKE_FROM * flow->slept_speed) flow_stir(pump->spray, flow);
 }
 
 void flow_leave(Pump *pump, Run *run) {
@@ -100,6 +113,7 @@ static bool is_in_turn(Pump *pump, Flow *flow, const Task *task) {
     Channel *channel = channel_of(pump, task);
     double ready_s = fmax(front_ready_s(spray, channel, flow, row_of(task)->due_s), ways_ready_s(pump, channel, flow));
     if (ready_s <= clock_s(pump)) return true;
+    flow->slept_speed = task->run->start.speed;
     spray->wake_s = fmin(spray->wake_s, flow->wake_s = fmin(flow->wake_s, ready_s));
     return false;
 }

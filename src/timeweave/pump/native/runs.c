@@ -302,6 +302,7 @@ void pump_pace(Pump *pump, Run *run, double shift_s, double speed, double limit_
     if (speed > 0) run->start.speed = run->coding.asked_speed = speed;
     run->start.limit_s = limit_s;
     code_brake(pump, run);
+    flow_repace(pump, run);
     unlock_and_wake(pump);
 }
 

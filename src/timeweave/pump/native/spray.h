@@ -35,6 +35,8 @@
 #define LEAST_WINDOW 0.03 /* of what its timetable needs */
 #define LEAST_OPENING 0.4 /* of that as a step opens, however small the last step's window became */
 #define MOST_OPENING 1.25 /* and however large, as when the others had ended */
+#define REFIT_FROM 16.0   /* times the pace at which its step opened, from which it opens anew: it had been held back */
+#define WAKE_FROM 4.0     /* times the pace at which it fell asleep, from which it wakes. Advice wavers by less, and would hurry it */
 #define FILLED 0.63       /* of it must be in flight for it to grow */
 #define CATCH_UP 2.7      /* windows in a round trip, at most, so that a window is no burst */
 #define SLACK_TARGETS 4.0 /* on a longer round trip those three margins shrink, since a queue holds little of a window */
@@ -263,6 +265,7 @@ struct Flow {
     double progress;     /* of its latest frame, on the timetable */
     double lag, lag_s;   /* behind the heads that come; and when the latest did */
     double free_s, wake_s, used_s;
+    double slept_speed;  /* of its step, when a frame last had to wait for its turn */
 };
 
 typedef struct Message {
