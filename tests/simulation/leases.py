@@ -104,7 +104,8 @@ class LeasingHost(Host):
             raise self._errors[0]
         review()
         if self.network.random.random() < self.interference:
-            self.node.site.short.take_all_back()
+            for entry in list(self.node.site.short.leases.values()):
+                entry.take_back()
 
     def _remove(self, remove, group: int) -> None:
         self.taken_back[self.node.site.short.leases[group].lease.stage] += 1

@@ -35,7 +35,7 @@ from timeweave.protocol.world import World
 from timeweave.remote.messages import GroupOrders
 
 PROGRAM_BYTES = 16 << 20  # of compiled steps that a host keeps
-MAX_PATHS = 1 << 16  # after which an idle sender starts afresh
+MAX_PATHS = 1 << 16  # after which a sender is replaced by a fresh one
 OPEN_GAP_S, OPEN_BATCH = (
     0.05,
     (4, 16),
@@ -59,9 +59,11 @@ class Loop:
         self._meter = meter
         self._world = cast(World, Guarded(world, self._start_afresh))
         self._host, self._fabrics, self._post = host, fabrics, post
-        self.programs: LRUCache[object, Any] = LRUCache(PROGRAM_BYTES, lambda one: one.nbytes)
+        self.programs: LRUCache[tuple[Any, ...], Any]  # a key begins with its sender
+        self.programs = LRUCache(PROGRAM_BYTES, lambda one: one.nbytes)
         self._senders: dict[str, Sender] = {}
-        self._retired: list[Sender] = []  # of fabrics that were replaced, until their steps end
+        self._retired: list[Sender] = []  # that may still have holders
+        self._steerings: dict[str, Steering] = {}  # the latest, by wiring
         self._coordinators: dict[str, Coordinator] = {}
         self._seeds: dict[str, Seed] = {}
         self._incarnations: dict[str, int] = {}  # by host
@@ -71,11 +73,29 @@ class Loop:
         """For a callback that has yet to use it, and so has a whole turn."""
         sender, fabric = self._senders.get(wiring), self._fabrics[wiring]
         fabric.effort.begin_turn()
-        if not sender or sender.paths.fabric is not fabric:
-            self._retired += [sender] if sender else []
+        if not sender:
             paths = Paths(self._world.pump, fabric, self._host)
             sender = self._senders[wiring] = Sender(self._world, paths, self._post)
+            if steering := self._steerings.get(wiring):
+                sender.heed(steering)
         return sender
+
+    def follow_fabrics(self) -> None:
+        """Call this whenever a fabric has been loaded or forgotten."""
+        for wiring, sender in list(self._senders.items()):
+            if sender.paths.fabric is not self._fabrics.get(wiring):
+                self._retire(wiring)
+        for kept in (self._coordinators, self._seeds, self._steerings):
+            for wiring in kept.keys() - self._fabrics.keys():
+                del kept[wiring]
+
+    def _retire(self, wiring: str) -> None:
+        """The steps that it has begun end on it."""
+        sender = self._senders.pop(wiring)
+        self._retired = [*self._held, sender]
+        sender.holders.retire()
+        for key in [key for key in self.programs if key[0] is sender]:
+            del self.programs[key]
 
     def slow_links(self, wiring: str) -> Mapping[int, float]:
         return self._senders[wiring].shunned if wiring in self._senders else {}
@@ -93,6 +113,7 @@ class Loop:
     def heed(self, steering: Steering) -> None:
         if steering.wiring in self._fabrics:
             self.sender(steering.wiring).heed(steering)
+            self._steerings[steering.wiring] = steering
 
     def meet(self, members: Iterable[Member]) -> None:
         """A connection to an earlier agent whose reset was lost would hold frames for seconds."""
@@ -130,7 +151,7 @@ class Loop:
             for path in paths[first : first + batch]:
                 sender.open(path)
             if first + batch < len(paths):
-                self._world.after(OPEN_GAP_S, partial(open_from, first + batch))
+                sender.after(OPEN_GAP_S, partial(open_from, first + batch))
 
         paths = [part.sends.paths[number] for number in order]
         open_from(0)
@@ -140,7 +161,7 @@ class Loop:
             return
         if isinstance(message, Advice):
             sender = self.sender(message.wiring)
-            for each in (sender, *self._retired):
+            for each in (sender, *self._held):
                 if each.paths.fabric.topology.wiring == message.wiring:
                     each.on_advice(message)
             seed = self._seeds.get(message.wiring)
@@ -156,25 +177,25 @@ class Loop:
             self._coordinator(fabric).on_message(message, arrived_s)
 
     def sweep(self, slices: Mapping[str, Slice]) -> None:
-        """Forget what belongs to versions and fabrics that are gone."""
+        """Forget what belongs to versions that are gone."""
         for wiring, sender in list(self._senders.items()):
             sender.keep_only(slices)
-            if wiring not in self._fabrics or (sender.idle and len(sender.paths.paths) > MAX_PATHS):
-                self._retired.append(self._senders.pop(wiring))
+            if len(sender.paths.paths) > MAX_PATHS:
+                self._retire(wiring)
         for key, compiled in list(self.programs.items()):
-            if compiled.summary.version not in slices or key[0] in self._retired:  # type: ignore[index]
+            if compiled.summary.version not in slices:
                 del self.programs[key]
-        for sender in [sender for sender in self._retired if sender.idle]:
-            self._retired.remove(sender)
-            sender.paths.net.close()
-        for kept in (self._coordinators, self._seeds):
-            for wiring in kept.keys() - self._fabrics.keys():
-                del kept[wiring]
+
+    @property
+    def _held(self) -> list[Sender]:
+        """The retired senders whose nets are still open."""
+        self._retired = [each for each in self._retired if not each.paths.net.closed]
+        return self._retired
 
     def _start_afresh(self) -> None:
         """After an error, when what was learned may be its cause."""
         self._coordinators.clear()
-        for sender in (*self._senders.values(), *self._retired):
+        for sender in (*self._senders.values(), *self._held):
             sender.forget_advice()
 
     def _coordinator(self, fabric: Fabric) -> Coordinator:

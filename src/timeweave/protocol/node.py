@@ -71,6 +71,7 @@ class Node:
         self._seated: dict[Client, Group] = {}  # until the client goes, which may be after the end
         self._busy: tuple[float, dict[object, str]] = -inf, {}  # when, and each process's group
         self.groups: dict[int, Group] = {}
+        site.groups_hosts = lambda: (it.context.roster.hosts for it in self.groups.values())
         self._closed: FIFOCache[int, Group] = FIFOCache(limits.REMEMBERED_GROUPS)
         self._founding: TTLCache[int, None]  # groups whose membership it has just asked for
         self._founding = TTLCache(limits.REMEMBERED_GROUPS, timing.PING_WAIT_S, world.now)
@@ -194,6 +195,11 @@ class Node:
 
     def fabric_loaded(self, fabric: Fabric, newest: bool) -> None:
         self.site.load_fabric(fabric, newest)
+        self._forget_fabrics_soon()
+
+    def _forget_fabrics_soon(self) -> None:
+        if self.site.has_old_fabrics:
+            self.services.shelf.tidy_soon()
 
     def slice_loaded(self, part: Slice) -> None:
         """The fabric of the slice's wiring must have been loaded."""
@@ -274,6 +280,7 @@ class Node:
 
     def _on_closed(self, group: Group) -> None:
         self._closed[group.id] = self.groups.pop(group.id)
+        self._forget_fabrics_soon()
         self._let_go_of(group)
 
     def _on_gone(self, gone: Gone) -> None:

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from itertools import count
 
 from msgspec import Struct
@@ -29,7 +29,8 @@ class Site:
     ) -> None:
         self.world, self.host, self.incarnation, self.key = world, host, incarnation, key
         self.fabric = fabric  # the newest
-        self.fabrics = {fabric.topology.wiring: fabric}
+        self.fabrics = {fabric.topology.wiring: fabric}  # the latest to be loaded is the last
+        self.groups_hosts: Callable[[], Iterable[Collection[str]]] = list
         self.slices: dict[str, Slice] = {}
         self.serials = count(incarnation % 2**24 << 32)  # unlike any earlier incarnation's
         self.recent = Recent()
@@ -39,27 +40,47 @@ class Site:
         self.load_fabric(fabric, newest=True)
 
     def load_fabric(self, fabric: Fabric, newest: bool) -> None:
-        if newest and fabric.topology.wiring not in self.fabrics:
-            self.short.take_all_back()
-            self._forget_old_fabrics()  # an agent with no group never sweeps
-            self.steer.sweep(self.slices)
-        self.fabrics[fabric.topology.wiring] = fabric
+        wiring = fabric.topology.wiring
         if newest:
+            if wiring not in self.fabrics:
+                self._forget_old_fabrics()  # so that changes between two sweeps do not pile up
+            self.fabrics.pop(wiring, None)
             self.fabric, node = fabric, fabric.topology.index.get(self.host)
             room_bytes = 0 if node is None else fabric.topology.hosts[node].relay_buffer_bytes
             self.world.pump.relay_room(room_bytes)
+        self.fabrics.setdefault(wiring, fabric)
+        self.steer.follow_fabrics()
+
+    def fabric_with(self, hosts: Collection[str]) -> Fabric:
+        """The newest fabric that has this host and those.
+
+        That is an older one if the topology has lost a host of a running group, as after a restore.
+        """
+        for fabric in (
+            (self.fabric, *reversed(self.fabrics.values())) if self.has_old_fabrics else ()
+        ):
+            index = fabric.topology.index
+            if self.host in index and all(map(index.__contains__, hosts)):
+                return fabric
+        return self.fabric
+
+    @property
+    def has_old_fabrics(self) -> bool:
+        return len(self.fabrics) > 1
 
     def sweep(self, versions_in_use: set[str], names_in_use: set[str]) -> None:
         """Forget the other versions, and the old fabrics that only they needed."""
-        self.short.take_all_back()  # a sender counts only Python's steps as open
         for version in self.slices.keys() - versions_in_use - names_in_use:
             del self.slices[version]
         if versions_in_use <= self.slices.keys():  # or one that is being fetched may need any
             self._forget_old_fabrics()
+            self.steer.follow_fabrics()
         self.steer.sweep(self.slices)
 
     def _forget_old_fabrics(self) -> None:
         needed = {part.summary.wiring for part in self.slices.values()}
+        if self.has_old_fabrics:
+            needed.update(self.fabric_with(hosts).topology.wiring for hosts in self.groups_hosts())
         for wiring in self.fabrics.keys() - needed - {self.fabric.topology.wiring}:
             del self.fabrics[wiring]
 

@@ -13,7 +13,7 @@ from timeweave.protocol.agree.deadline.carried import Carried
 from timeweave.protocol.agree.messages import Summons
 from timeweave.protocol.agree.versions.slice_cache import Shelf
 from timeweave.protocol.calls import Roster
-from timeweave.protocol.fabric import Way
+from timeweave.protocol.fabric import Fabric, Way
 from timeweave.protocol.liveness.peers import Peers
 from timeweave.protocol.liveness.processes import Processes, launch_of, parent_generation
 from timeweave.protocol.liveness.tempo import Tempo
@@ -99,9 +99,14 @@ class Context:
         return self._timers[-1]
 
     @property
+    def fabric(self) -> Fabric:
+        """The newest that has all of its hosts."""
+        return self.site.fabric_with(self.roster.hosts)
+
+    @property
     def may_copy(self) -> bool:
         """Whether a dead link would take a share of all ways, and copies by others are cheap."""
-        return len(self.roster.hosts) <= limits.COPYING_HOSTS and not self.site.fabric.knows_routes
+        return len(self.roster.hosts) <= limits.COPYING_HOSTS and not self.fabric.knows_routes
 
     def summons(self, position: int, way_back: Way) -> Summons:
         ranks = self.roster.membership.members[position].ranks
@@ -111,10 +116,10 @@ class Context:
     @cached_property
     def round_trip_s(self) -> float:
         """The usual longest from the root, about the same in every member's reckoning."""
-        site, hosts = self.site, self.roster.hosts
+        site, fabric, hosts = self.site, self.fabric, self.roster.hosts
         far = {hosts[len(hosts) // 2], hosts[-1]}
-        paths = (site.path(site.fabric, hosts[0], host, {}, 0) or () for host in far)
-        return max(site.fabric.describe(path).round_trip_s for path in paths)
+        paths = (site.path(fabric, hosts[0], host, {}, 0) or () for host in far)
+        return max(fabric.describe(path).round_trip_s for path in paths)
 
     def close(self) -> None:
         self.closed, self.on_idle = True, None

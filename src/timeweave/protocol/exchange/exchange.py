@@ -18,11 +18,11 @@ from timeweave.protocol.exchange.compiled import Compiled
 from timeweave.protocol.exchange.experts.instalments import AnyStep, Instalments
 from timeweave.protocol.exchange.experts.layout import instalments
 from timeweave.protocol.exchange.experts.tables import TokenTables
-from timeweave.protocol.exchange.step import Step
+from timeweave.protocol.exchange.step import BegunStep, Step
 from timeweave.protocol.send.flow import Flow, Party
 from timeweave.protocol.send.sender import Sender
 from timeweave.protocol.site import Site
-from timeweave.pump.pump import Begun
+from timeweave.protocol.slices import Slice
 
 MAX_FLOWS, MAX_COUNTS_SEEN = 64, 256
 BLAMED_S = 30.0  # the longest from a link's slowing to the error
@@ -38,7 +38,7 @@ class Exchange:
         self._steps: deque[ref[AnyStep]] = deque(maxlen=4)  # an open one is kept alive by its run
         self._counts_seen: LRUCache[int | None, None] = LRUCache(MAX_COUNTS_SEEN)
         self._tokens, self.moves_tokens = TokenTables(site.world), False
-        self.begun: Begun | None = None  # the run of the next step to start
+        self.begun: BegunStep | None = None  # the next step to start
         site.steer.meet(roster.membership.members)
         first_step = roster.membership.committed_step + 1
         site.world.pump.open_group(roster.id, first_step, roster.me, on_error)
@@ -51,9 +51,13 @@ class Exchange:
         self, number: int, call: HostCall, version: str, on_whole: Callable[[], None]
     ) -> AnyStep:
         """Begin to send. Raises TimeweaveError if the version cannot run this call."""
-        site = self._site
-        sender = site.steer.sender(site.slices[version].summary.wiring)
-        compiled = self._compiled(sender, call, version)
+        if self.begun:
+            run, sender, part = self.begun
+            sender.paths.fabric.effort.begin_turn()
+        else:
+            run, part = None, self._site.slices[version]
+            sender = self._site.steer.sender(part.summary.wiring)
+        compiled = self._compiled(sender, call, part)
         key, flow = self._latest_flow
         if not flow or key != (compiled.kind, compiled.flow):
             flow = self._flows.get(compiled.kind) or Flow(self._party, compiled.flow)
@@ -63,11 +67,11 @@ class Exchange:
         self.moves_tokens |= call.tokens is not None
         if call.tokens and len(shares := instalments(call.tokens)) > 1:
             begin = partial(Step, sender, flow, number, call)
-            later = partial(self._tokens.make, call, site.slices[version])
+            later = partial(self._tokens.make, call, part)
             compile_ = partial(Compiled, call, compiled.dealer.choices)
             step = Instalments(shares, begin, compiled, later, compile_, on_whole, self._on_error)
         else:
-            step = Step(sender, flow, number, call, compiled, on_whole, self.begun)
+            step = Step(sender, flow, number, call, compiled, on_whole, run)
             self.begun = None
         self._steps.append(ref(step))
         return step
@@ -82,8 +86,8 @@ class Exchange:
 
     def is_brief(self, call: HostCall, version: str) -> bool:
         """Whether its step would be. Raises as `start` does."""
-        sender = self._site.steer.sender(self._site.slices[version].summary.wiring)
-        return self._compiled(sender, call, version).brief
+        part = self._site.slices[version]
+        return self._compiled(self._site.steer.sender(part.summary.wiring), call, part).brief
 
     def steer(self, steering: Steering) -> None:
         self._party.steering = steering
@@ -114,17 +118,17 @@ class Exchange:
             if step := each():
                 step.close(committed=False)
         if self.begun:
-            self.begun.stop(self._site.world.pump)
+            self.begun.run.stop(self._site.world.pump)
         self._steps.clear()
         self._flows.clear()
         self._site.world.pump.close_group(self._roster.id)
 
-    def _compiled(self, sender: Sender, call: HostCall, version: str) -> Compiled:
+    def _compiled(self, sender: Sender, call: HostCall, part: Slice) -> Compiled:
+        version, roster = part.summary.version, self._roster
         counts = None if call.counts is None else xxh3_128_intdigest(call.counts.data)
-        key = sender, version, self._roster.stagger, call.signature, counts, *call.skips_own_block
+        key = sender, version, roster.stagger, call.signature, counts, *call.skips_own_block
         cache = self._site.steer.programs
         if (compiled := cache.get(key)) is None:
-            part, roster = self._site.slices[version], self._roster
             ranks = [len(member.ranks) for member in roster.membership.members]
             planned = part.summary.collective, part.summary.hosts, part.summary.ranks
             if planned != (call.collective, roster.hosts, ranks):
@@ -135,6 +139,7 @@ class Exchange:
             repeats = not call.tokens and (counts is None or counts in self._counts_seen)
             self._counts_seen[counts] = None
             # Nor may two steps that overlap share scratch memory.
-            if repeats and not compiled.scratch and compiled.nbytes <= cache.maxsize:
+            repeats &= not compiled.scratch and not sender.holders.is_retired
+            if repeats and compiled.nbytes <= cache.maxsize:
                 cache[key] = compiled
         return compiled

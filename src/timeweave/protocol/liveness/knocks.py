@@ -28,11 +28,8 @@ class Knocks:
         self._dialled: TTLCache[tuple[str, tuple[str, ...]], tuple[Knock, float]]
         self._dialled = TTLCache(REMEMBERED_KNOCKS, timing.STALE_S, clock.now)
 
-    def knock(self, target: Agent, relays: Iterable[int]) -> None:
-        names = self._site.fabric.topology.names
-        self.on_knock(
-            Knock(target, self._now(), (*(names[node] for node in relays), target[0]), ())
-        )
+    def knock(self, target: Agent, relays: Iterable[str]) -> None:
+        self.on_knock(Knock(target, self._now(), (*relays, target[0]), ()))
 
     def on_knock(self, knock: Knock) -> None:
         site = self._site
@@ -41,7 +38,7 @@ class Knocks:
                 self._answer(knock, site.host, site.incarnation)
             return
         host = knock.ahead[0]
-        if way := site.way(site.fabric, site.host, host, {}, next(site.serials)):
+        if way := site.way(site.fabric_with([host]), site.host, host, {}, next(site.serials)):
             behind = (*knock.behind, site.host)
             site.post(way, Knock(knock.target, knock.sent_s, knock.ahead[1:], behind))
             self._dialled[host, knock.behind] = knock, self._now()
@@ -60,7 +57,7 @@ class Knocks:
                 self._answer(replace(knock, sent_s=knock.sent_s - age_s), host, 0)
 
     def _answer(self, knock: Knock, host: str, incarnation: int) -> None:
-        site, fabric = self._site, self._site.fabric
+        site, fabric = self._site, self._site.fabric_with([host, *knock.behind])
         node = fabric.topology.index.get(host)
         through_it = {} if node is None else dict.fromkeys(fabric.table.links_in[node], 1)
         legs = [

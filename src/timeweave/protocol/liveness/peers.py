@@ -108,7 +108,7 @@ class Peer:
 
     def further_ways(self) -> list[Way]:
         """Where switches hash, more chances beside those two. A dead link takes a share of all."""
-        if self._site.fabric.knows_routes:
+        if self.search.fabric.knows_routes:
             return []
         ways = self.other_way(), self._site.rehashed(self.way), self.other_way()
         return [way for way in ways if way]
@@ -384,7 +384,8 @@ class Peer:
         if now > self.heard_s + self._tempos.briskest.heartbeat_s:
             trip = self.search.spare if both_failed else self.search.trip
             if trip.way:
-                self._peers.knocks.knock(self.agent, trip.relays)
+                names = self.search.fabric.topology.names
+                self._peers.knocks.knock(self.agent, (names[node] for node in trip.relays))
 
 
 class Peers:
@@ -467,12 +468,14 @@ class Peers:
 
     def ways_to(self, hosts: Iterable[str]) -> list[Way]:
         """Ways that nothing has tested, for messages whose loss the root makes up for."""
-        self._renew_ways(self._bad)  # the fabric may have learnt these hosts' addresses since
+        is_rewired = self.site.fabric.topology.wiring != self._fabric.topology.wiring
+        self._renew_ways({} if is_rewired else self._bad)  # links are numbered by their wiring
         site, ways, found = self.site, self._ways, []
         for host in hosts:
             if host not in ways:
-                fabric, salt = self._fabric, next(site.serials)
-                path = site.path(fabric, site.host, host, self._bad, salt)
+                fabric, salt = site.fabric_with([host]), next(site.serials)
+                bad = self._bad if fabric is self._fabric else {}
+                path = site.path(fabric, site.host, host, bad, salt)
                 ways[host] = None if path is None else fabric.way(path, salt)
                 if path and fabric.knows_routes and not fabric.describe(path).relays:
                     self._direct[host] = path

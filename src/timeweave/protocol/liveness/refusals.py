@@ -10,7 +10,7 @@ from collections.abc import Callable
 from functools import partial
 from math import inf
 
-from timeweave.protocol.fabric import both_ways
+from timeweave.protocol.fabric import Fabric, both_ways
 from timeweave.protocol.liveness.messages import Dial
 from timeweave.protocol.liveness.timers import Clock
 from timeweave.protocol.scouts import Scouts
@@ -37,7 +37,7 @@ class Refusals:
         if not (paths := self._by_each_port(host)):
             self._on_stopped(host, now)
             return
-        self._refused_s[host], fabric = now, site.fabric
+        self._refused_s[host], fabric = now, site.fabric_with([host])
         scouts = site.steer.sender(fabric.topology.wiring).scouts
 
         def send_scouts() -> None:
@@ -47,13 +47,12 @@ class Refusals:
         for turn in range(1, TRIES):
             self._clock.after(turn * WAIT_S, send_scouts)
         for path in paths:
-            self._dial(scouts, path)
+            self._dial(fabric, scouts, path)
         trip_s = max(trip_s, *(fabric.describe(path).round_trip_s for path in paths))
         conclude = partial(self._conclude, host, scouts, fabric.topology.index[host])
         self._clock.after(TRIES * WAIT_S + 2 * trip_s, conclude)
 
-    def _dial(self, scouts: Scouts, path: Path) -> None:
-        fabric = self._site.fabric
+    def _dial(self, fabric: Fabric, scouts: Scouts, path: Path) -> None:
         last = fabric.legs(path)[-1]
         lead = path[: -len(last)]
         back = fabric.retrace(lead, {}, 0)
@@ -62,7 +61,8 @@ class Refusals:
             self._site.post(fabric.way(lead, 0), dial)
 
     def _by_each_port(self, host: str) -> list[Path]:
-        site, fabric, index = self._site, self._site.fabric, self._site.fabric.topology.index
+        site, fabric = self._site, self._site.fabric_with([host])
+        index = fabric.topology.index
         ends = [index[name] for name in (site.host, host) if name in index]
         ports = max((len(fabric.table.links_out[end]) for end in ends), default=0)
         paths: list[Path] = []

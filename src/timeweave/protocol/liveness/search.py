@@ -51,8 +51,12 @@ class WaySearch:
         self._tried: dict[float, Trip] = {}  # the latest spares, by when they left
 
     @property
+    def fabric(self) -> Fabric:
+        return self._site.fabric_with((self._host,))
+
+    @property
     def trip(self) -> Trip:
-        fabric, known = self._site.fabric, self._fabric
+        fabric, known = self.fabric, self._fabric
         if fabric is not known:
             if known and known.topology.wiring != fabric.topology.wiring:
                 self._bad = {}
@@ -68,7 +72,7 @@ class WaySearch:
         return self._spare
 
     def describe(self) -> list[str]:
-        return [self._site.fabric.topology.link_name(link) for link in self.trip.links]
+        return [self.fabric.topology.link_name(link) for link in self.trip.links]
 
     def try_spare(self, sent_s: float) -> Trip:
         if self._tries and (proof := self._sender.scouts.proof(self._target, self._scouted_s)):
@@ -90,7 +94,7 @@ class WaySearch:
 
     def unanswered(self, survivors: Collection[str]) -> None:
         """Neither way has worked. With no `survivors` named, all hosts may be seeking that one."""
-        hosts = len(survivors) or self._site.fabric.table.host_count
+        hosts = len(survivors) or self.fabric.table.host_count
         now, sender, tried = self._site.world.now(), self._sender, self.spare
         for trip in (tried,) if self._tries else (self.trip, tried):
             search = Search(self._target, False)
@@ -99,7 +103,7 @@ class WaySearch:
         self._scouted_s = min(self._scouted_s, now)
         if not tried.out:
             return
-        if not self._site.fabric.knows_routes:
+        if not self.fabric.knows_routes:
             sender.scouts.volley(self._target, self._find, hosts)
             return
         sender.scouts.follow(self._target)
@@ -116,11 +120,11 @@ class WaySearch:
         return len(set(failed)) > TRACED_TRIES
 
     def avoid(self, bad: dict[int, float]) -> None:
-        if bad != self._bad:
-            self._bad = bad
-            sure = self._site.fabric.sure_links
-            if penalty(sure(self.trip.links), bad) and not self.trip.by_address:
-                tries = 0 if self._site.fabric.knows_routes else self._tries
+        """These are links of the newest fabric."""
+        if bad != self._bad and self.fabric is self._site.fabric:
+            trip, self._bad, sure = self.trip, bad, self.fabric.sure_links
+            if penalty(sure(trip.links), bad) and not trip.by_address:
+                tries = 0 if self.fabric.knows_routes else self._tries
                 self._take(self._choose())
                 self._tries = tries  # other links may be the same ones
             elif self._spare and penalty(sure(self._spare.links), bad):
@@ -128,11 +132,11 @@ class WaySearch:
 
     @property
     def _sender(self) -> Sender:
-        return self._site.steer.sender(self._site.fabric.topology.wiring)
+        return self._site.steer.sender(self.fabric.topology.wiring)
 
     @property
     def _target(self) -> int:
-        return self._site.fabric.topology.index.get(self._host, -1)
+        return self.fabric.topology.index.get(self._host, -1)
 
     def _take(self, trip: Trip) -> None:
         if self._tries:
@@ -144,11 +148,11 @@ class WaySearch:
 
     def _find(self, prices: Penalties) -> Path | None:
         site = self._site
-        return site.path(site.fabric, site.host, self._host, prices, next(site.serials))
+        return site.path(self.fabric, site.host, self._host, prices, next(site.serials))
 
     def _choose(self, shunned: Sequence[int] = ()) -> Trip:
         """By the links that are `shunned`, or else by those that its tries were lost on."""
-        site, fabric, salt = self._site, self._site.fabric, next(self._site.serials)
+        site, fabric, salt = self._site, self.fabric, next(self._site.serials)
         random, search = Random(salt), Search(self._target, False)
         prices: dict[int, float] = {}
         failed: Collection[Path] = ()
@@ -176,12 +180,12 @@ class WaySearch:
         return self._trip_of(out, fabric.retrace(out, prices, salt) or (), salt, by_address)
 
     def _proven(self, proof: Proof) -> Trip:
-        fabric = self._site.fabric
+        fabric = self.fabric
         by_address = not fabric.knows_routes and bool(fabric.describe(proof.out).relays)
         return self._trip_of(proof.out, proof.back, proof.salt, by_address)
 
     def _trip_of(self, out: Path, back: Path, salt: int, by_address: bool) -> Trip:
-        fabric = self._site.fabric
+        fabric = self.fabric
         there, ways = fabric.describe(out), (fabric.way(out, salt), fabric.way(back, salt))
         rate = min(fabric.rate[link] for link in out + back)
         return Trip(out + back, *ways, there.round_trip_s, there.relays, rate, by_address, out)

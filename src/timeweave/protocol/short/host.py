@@ -74,10 +74,6 @@ class ShortSteps:
         places = array("L", [ctypes.addressof(entry.lease) for entry in self.leases.values()])
         self.c.leases, self.c.lease_count = places.tobytes(), len(places)
 
-    def take_all_back(self) -> None:
-        for entry in list(self.leases.values()):
-            entry.take_back()
-
     def log_waits(self) -> None:
         """Before the log of attendance is read, or grows. It is in the order of commits."""
         if self.leases and self.c.spent_s != self._logged_s:

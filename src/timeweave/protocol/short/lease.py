@@ -15,7 +15,9 @@ import numpy as np
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.messages import Awaited, Called, Confirmation, Vote, Word
 from timeweave.protocol.calls import Roster
+from timeweave.protocol.exchange.step import BegunStep
 from timeweave.protocol.liveness.timing import WARY_S
+from timeweave.protocol.send.holders import Holders
 from timeweave.protocol.short import library
 from timeweave.protocol.short.host import ShortSteps
 from timeweave.protocol.short.shapes import Shape
@@ -96,6 +98,7 @@ class Lease:
         c.most_away_s, c.age_s = limits.NOTED_AWAY_S, limits.LEASE_S / 2
         self._make_room(1)
         self.shapes: list[Shape] = []
+        self._holds: list[Holders] = []  # of the nets on which the C may begin steps
         self._views: list[memoryview] = []  # which the C may write to
 
     def _make_room(self, sends: int) -> None:
@@ -153,9 +156,14 @@ class Lease:
         c.run = c.tables = None
         c.call_began_s = c.is_wanted = c.has_lost_frames = 0
         c.gone = self.step(c.number).number = self.step(c.number + 1).number = -1
+        for holders in dict.fromkeys(shape.ran.sender.holders for shape in self.shapes):
+            holders.hold()
+            self._holds.append(holders)
 
     def let_go(self) -> None:
-        """Python has its own hold on the open step's memory."""
+        """Python has its own hold on the open step's memory and net."""
+        while self._holds:
+            self._holds.pop().let_go()
         self.shapes, self._views = [], []
 
     def take_waits(self) -> list[float]:
@@ -241,8 +249,8 @@ class Lease:
                 yield max(called_s, self.c.returned_s), place, index, queue[at - length : at]
                 place += 1
 
-    def begun(self) -> Begun | None:
-        """The open step's run."""
+    def begun(self) -> BegunStep | None:
+        """The open step."""
         c, host = self.c, self._host
         if not c.run:
             return None
@@ -251,7 +259,7 @@ class Lease:
         begun = Begun(c.run, c.serial, step.sends, is_whole, bool(c.has_lost_frames), shape)
         if c.tables:
             weakref.finalize(begun, _free, host.native, host.c, c.tables).atexit = False
-        return begun
+        return BegunStep(begun, shape.ran.sender, shape.choices.part)
 
 
 def _free(native: ctypes.CDLL, host: Any, tables: int) -> None:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import ctypes
 from collections.abc import Hashable
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 import numpy as np
 from cachetools import FIFOCache
@@ -17,8 +18,10 @@ from timeweave.protocol.exchange.all_to_all import layout_for
 from timeweave.protocol.exchange.compiled import Compiled
 from timeweave.protocol.exchange.direct import origin
 from timeweave.protocol.exchange.step import Repeatable
-from timeweave.protocol.loop import Loop
+from timeweave.protocol.fabric import Fabric
+from timeweave.protocol.send.choices import Choices
 from timeweave.protocol.short import library
+from timeweave.protocol.slices import is_tree
 from timeweave.protocol.world import CallForm, Gapped
 from timeweave.pump.library import address_of
 from timeweave.pump.pump import Route
@@ -40,13 +43,17 @@ class Labels(NamedTuple):
 
 
 class Shape:
-    """Even calls of one size, or calls with counts of about one size. It holds no rank's memory."""
+    """Even calls of one size, or calls with counts of about one size. It holds no rank's memory.
+
+    The C reads its net only during a lease, which holds that net.
+    """
 
     def __init__(
         self, call: HostCall, form: CallForm, ran: Repeatable, labels: Labels, numbers: np.ndarray
     ) -> None:
         self.ran, self.labels, self._numbers = ran, labels, numbers
         compiled, program = ran.compiled, ran.compiled.program
+        self.choices = compiled.dealer.choices
         c = self.c = library.Shape(library.form(form.gapped), library.form(labels.held), labels.tag)
         c.unit, c.leads, c.planned_s = form.unit, call.leads, compiled.planned_s
         c.net, c.start, c.usual_s = ran.sender.paths.net.address, ran.start, compiled.planned_s
@@ -65,7 +72,7 @@ class Shape:
         most = plan_size(call.size, call.roster.size) * len(call.data)
         most_out = max(tuning.SHORT_INCAST * most, tuning.BRIEF_BYTES)
         c.least_bytes, c.most_bytes = (0 if compiled.brief else most // 2, 0), (most, most_out)
-        part, roster = compiled.dealer.choices.part, call.roster
+        part, roster = self.choices.part, call.roster
         layout, rows, segments = layout_for(call, part, most, most_out)
         given = layout, roster.packed_firsts, count_weights(roster.size)
         edges = part.sends.packed, part.receives.packed
@@ -117,7 +124,8 @@ class Shapes:
     def __init__(self) -> None:
         self.known: FIFOCache[Hashable, Shape] = FIFOCache(MAX_SHAPES)
         self._seen: FIFOCache[Hashable, None] = FIFOCache(MAX_SEEN)
-        self._numbers: dict[str, np.ndarray] = {}  # by version, as a Recipe has them
+        # As a Recipe has them. They are for one version on one net, as its choices are.
+        self._numbers: WeakKeyDictionary[Choices, np.ndarray] = WeakKeyDictionary()
 
     def learn(
         self, call: HostCall, form: CallForm, ran: Repeatable, labels: Labels, took_s: float
@@ -128,7 +136,7 @@ class Shapes:
             key = form.gapped, plan_size(call.size, call.roster.size)
             paths = len(compiled.dealer.choices.part.sends.paths)
             unknown = np.full(max(paths, 1), -1, np.int32)
-            numbers = self._numbers.setdefault(compiled.summary.version, unknown)
+            numbers = self._numbers.setdefault(compiled.dealer.choices, unknown)
             note_paths(numbers, compiled, ran.route)
         if is_paced(compiled) and took_s > 2 * limits.LEASED_PACED_S:
             self.known.pop(key, None)
@@ -140,13 +148,18 @@ class Shapes:
             self.known[key] = Shape(call, form, ran, labels, numbers)
         self._seen[key] = None
 
-    def review(self, table: Table, loop: Loop, step: int) -> bool:
-        """Brings routes and paces up to date, or forgets all. False if anything has changed."""
+    def review(self, table: Table, fabric: Fabric, step: int) -> bool:
+        """Brings routes and paces up to date, or forgets all. False if anything has changed.
+
+        `fabric` is the group's.
+        """
         shapes = list(self.known.values())
-        if not all(_is_sound(shape, table, loop, step) for shape in shapes):
+        if not all(_is_sound(shape, table, fabric, step) for shape in shapes):
             self.known.clear()
             self._numbers.clear()
             return False
+        for shape in shapes:
+            shape.choices.fabric.effort.begin_turn()
         routes = [shape.present_route() for shape in shapes]
         if all(shape.route is route for shape, route in zip(shapes, routes, strict=True)):
             return True
@@ -162,11 +175,13 @@ class Shapes:
         return False
 
 
-def _is_sound(shape: Shape, table: Table, loop: Loop, step: int) -> bool:
+def _is_sound(shape: Shape, table: Table, fabric: Fabric, step: int) -> bool:
     key, summary = shape.labels.key, shape.ran.compiled.summary
     return (
         table.active.get(key) == summary.version
         and (key in table.borrowed) == shape.labels.is_borrowed
-        and loop.sender(summary.wiring) is shape.ran.sender
+        and not shape.ran.sender.holders.is_retired
+        # A tree's version keeps its name in a new wiring.
+        and (not is_tree(summary.version) or summary.wiring == fabric.topology.wiring)
         and (not shape.c.is_paced or shape.renew_pace(step))
     )

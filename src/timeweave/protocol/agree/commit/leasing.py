@@ -53,7 +53,7 @@ class Leasing:
             len(call.data) <= library.MAX_RANKS and len(ran.how.route.paths) <= limits.LEASED_SENDS
         )
         fits &= len(self._roster.hosts) <= limits.LEASED_HOSTS
-        if not fits or len(links) < len(ran.packets):
+        if not fits or len(links) < len(ran.packets) or ran.how.sender.holders.is_retired:
             return
         form, *_ = (link.note_call(ran.packets[client]) for client, link in links.items())
         held = next(iter(links.values())).held_form(record.version, ran.fallback)
@@ -69,7 +69,7 @@ class Leasing:
         self._context.on_idle = self._lend
 
     def _review(self) -> bool:
-        return self._shapes.review(self._member.table, self._site.steer, self._member.number)
+        return self._shapes.review(self._member.table, self._context.fabric, self._member.number)
 
     def _look(self) -> None:
         """Ends a lease that the C has not, unless there is nothing to count or to change."""
@@ -107,7 +107,7 @@ class Leasing:
         """Some ways with no relay beside its usual one. Where switches hash, each draw differs."""
         other, site = peer.other_way(), self._site
         others = [other] if other and len(other) == LANE_BYTES else []
-        if site.fabric.knows_routes:
+        if peer.search.fabric.knows_routes:
             return others
         pairs = [peer.way, *others, peer.way][:2] * (2 if self._context.may_copy else 1)
         return [way for way in map(site.rehashed, pairs) if way]
@@ -179,8 +179,14 @@ class Leasing:
             member.attendance.waited(lease.c.number - 1, each, lease.c.returned_s)
 
     def _take_back(self) -> None:
-        lease, member = self._lease, self._member
-        assert lease
+        assert self._lease
+        try:
+            self._go_on_from(self._lease)
+        finally:
+            self._lease.let_go()
+
+    def _go_on_from(self, lease: Lease) -> None:
+        member = self._member
         self._host.remove(self._roster.id)
         c, begun, (vote, held_s) = lease.c, lease.begun(), lease.own_vote()
         for link in lease.links:
@@ -200,7 +206,6 @@ class Leasing:
             self._deliver(word, arrived_s)
         if c.gone >= 0:
             member.lose_client(list(self._clients)[c.gone])
-        lease.let_go()
 
     def _calls(self, lease: Lease) -> Iterator[tuple[Client, list[RankCall], float]]:
         """In the order in which they came. Each must be queued before the next is read."""

@@ -56,7 +56,7 @@ from timeweave.protocol.exchange.direct import origin
 from timeweave.protocol.exchange.duration import heaviest
 from timeweave.protocol.exchange.exchange import Exchange
 from timeweave.protocol.exchange.experts.instalments import AnyStep
-from timeweave.protocol.exchange.step import Repeatable, Step
+from timeweave.protocol.exchange.step import BegunStep, Repeatable, Step
 from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness.peers import Peer
 from timeweave.protocol.liveness.timing import WARN_S
@@ -65,7 +65,6 @@ from timeweave.protocol.short.lease import Terms
 from timeweave.protocol.telemetry.attendance import Attendance
 from timeweave.protocol.telemetry.recent import Record
 from timeweave.protocol.world import Client
-from timeweave.pump.pump import Begun
 
 HISTORY = 32  # steps that are logged with a failure
 
@@ -652,7 +651,7 @@ class Member:
         self._uplink.rest()
         self.lookout.rest()
 
-    def take_step(self, number: int, begun: Begun | None, vote: Vote | None) -> None:
+    def take_step(self, number: int, begun: BegunStep | None, vote: Vote | None) -> None:
         """The C has finished the steps before this one, and may have begun it and voted."""
         if number > self.number:
             self._shortcut.skip_to(number)

@@ -335,7 +335,7 @@ class Roll:
         names, for_s = self._name(silent), peers[silent[0]].patience_s(silence_s, since_s)
         lasted = so_far(since_s, now, silence_s)
         reason = f"{names} gave no sign of life for {lasted}: dead, frozen or cut off"
-        if not self._context.site.fabric.knows_routes:  # where UDP leaves from many ports
+        if not self._context.fabric.knows_routes:  # where UDP leaves from many ports
             reason += ", as by a firewall that drops UDP"
         lag_s, cause = max(map(self._lag_s, silent)), SILENT
         if 2 * len(silent) > len(self._roster.hosts):  # which is far likelier to be its own fault

@@ -88,7 +88,7 @@ class Root:
         self.serial = self._leased_orders = 0  # of its newest orders; and how many the C has sent
         self._lateness = Lateness()
         old = context.shelf.predecessors.schedules_for(roster.membership)
-        self.versions = Versions(roster, context.site.slices, bequest(), old, context.site.fabric)
+        self.versions = Versions(roster, context.site.slices, bequest(), old, context.fabric)
         self._stopwatch = Stopwatch(context.site, roster, member.bad_links)
         self._retiring: tuple[str, float] | None = None  # why, and by when
         self._verdict: Verdict | None = None  # from HALTING on
@@ -287,8 +287,8 @@ class Root:
         step, own = self.round, self._member.step
         if not own or step.is_plan_a_guess:
             return
-        fabric, steps = self._context.site.fabrics[own.summary.wiring], 1 + self._member.leads
-        planned_s = steps * step.planned_s * planned_share(own.summary, fabric)
+        steps = 1 + self._member.leads
+        planned_s = steps * step.planned_s * planned_share(own.summary, own.fabric)
         if reason := refusal(planned_s, step.timeout_s):
             self.fail(Verdict(reason, cause=SLOW))
 
@@ -303,8 +303,7 @@ class Root:
         step, own = self.round, self._member.step
         step.loads[source], step.relayed_s = load.links, max(step.relayed_s, load.relayed_s)
         if own and len(step.loads) == len(self._everyone):
-            fabric = self._context.site.fabrics[own.summary.wiring]
-            step.real_planned_s = planned_for(own.summary, fabric, step.loads.values())
+            step.real_planned_s = planned_for(own.summary, own.fabric, step.loads.values())
 
     def _check_calls(self, now: float) -> None:
         step = self.round
@@ -337,7 +336,7 @@ class Root:
         self._news_s = step.stage_s
         loads = [call.links for call in step.calls.values() if call.links]
         if (own := self._member.step) and loads and not step.announced:
-            step.busiest_s = sprayed_s(self._context.site.fabrics[own.summary.wiring], loads)
+            step.busiest_s = sprayed_s(own.fabric, loads)
         return True
 
     def on_group_orders(self, orders: GroupOrders) -> None:

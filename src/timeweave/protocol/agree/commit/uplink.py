@@ -104,10 +104,11 @@ class Uplink:
         steps = (sign << power for power in range(count.bit_length()) for sign in (1, -1))
         hosts = {roster.hosts[(roster.me + step) % count] for step in steps}
         for host in sorted(hosts - {roster.hosts[0], site.host}):
-            find = partial(site.path, site.fabric, site.host, host, salt=next(site.serials))
+            fabric = site.fabric_with([host])
+            find = partial(site.path, fabric, site.host, host, salt=next(site.serials))
             first = find({}) or ()
             for path in filter(None, {first, find(both_ways([first]))}):
-                site.post(site.fabric.way(path, next(site.serials)), loss)
+                site.post(fabric.way(path, next(site.serials)), loss)
 
     def tell(self) -> None:
         """Send the status once."""
@@ -176,7 +177,7 @@ class Uplink:
             return
         root, round_trip_s = self.root, self.root.round_trip_s if self.root else 0.0
         wait_s = timing.URGENT_PING_WAIT_S + 2 * round_trip_s
-        is_unanswered = self._asked_s < inf and not self._context.site.fabric.knows_routes
+        is_unanswered = self._asked_s < inf and not self._context.fabric.knows_routes
         self.awaited |= is_unanswered or bool(self._context.may_copy and self._retry_s < self.gap_s)
         self._ask()
         if root and self._context.now() > max(self._asked_s, root.answered_s) + wait_s:

@@ -132,7 +132,7 @@ class Cuts:
 
     def _probe(self, step: AnyStep, peer: int, now: float, wants_large: bool) -> None:
         site, roster, deaf = self._context.site, self._context.roster, self._deaf[peer]
-        fabric = site.fabrics[step.summary.wiring]
+        fabric = step.fabric
         if not (paths := step.unanswered_paths(peer)):
             return
         out = paths[deaf.small.count % len(paths)]
@@ -173,7 +173,7 @@ class Cuts:
 
     def _outsiders(self) -> list[str]:
         """A few hosts of no part in the group, and first those that this one knows from others."""
-        context, topology = self._context, self._context.site.fabric.topology
+        context, topology = self._context, self._context.fabric.topology
         me, count = topology.index.get(context.site.host, 0), len(topology.hosts)
         near = (topology.names[(me + offset) % count] for offset in (1, -1, 2, -2))
         hosts = dict.fromkeys([*context.peers.hosts, *near])
@@ -181,7 +181,7 @@ class Cuts:
 
     def _there_and_back(self, host: str) -> Way | None:
         site = self._context.site
-        fabric, salt = site.fabric, next(site.serials)
+        fabric, salt = site.fabric_with([host]), next(site.serials)
         out = site.path(fabric, site.host, host, {}, salt)
         if out and (back := fabric.retrace(out, {}, salt)):
             return fabric.way(out, salt) + fabric.way(back, salt)

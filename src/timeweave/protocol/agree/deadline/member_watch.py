@@ -304,7 +304,7 @@ class Lookout:
             f"{so_far(now - longest_s, now, limits.DEAF_S)}; "
             f"{name_slow_links(self._exchange.slow_links())}"
         )
-        if not self._context.site.fabric.knows_routes:
+        if not self._context.fabric.knows_routes:
             reason += "; or a firewall drops its UDP, which comes from many ports"
         # If it reaches few or none, the fault is more likely its own.
         blamed = deaf[0] if len(deaf) == 1 and not self.cuts.is_own_fault else roster.me

@@ -14,6 +14,7 @@ from timeweave.protocol.advice import Steering
 from timeweave.protocol.agree.commit.member import Member
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.versions.choice import DIRECT_KEY, submitted_kinds
+from timeweave.protocol.send.sender import Sender
 from timeweave.protocol.slices import Slice
 
 GAP_S = 0.005  # between looks, and between turns of work
@@ -59,17 +60,17 @@ class Readiness:
                 yield from self._connect(part)
 
     def _connect(self, part: Slice) -> Iterator[bool]:
-        site, wiring = self._context.site, part.summary.wiring
-        sender = site.steer.sender(wiring)
-        choices, planned = sender.choices(part), np.arange(len(part.sends.paths))
-
-        def take_turn() -> bool:
-            """False if the fabric has been replaced."""
-            return wiring in site.fabrics and site.steer.sender(wiring) is sender
-
-        while True:
-            if not take_turn():
+        """It stops if the fabric is replaced."""
+        sender = self._context.site.steer.sender(part.summary.wiring)
+        for _ in self._open_paths(sender, part):
+            yield True
+            if sender.holders.is_retired:
                 return
+            sender.paths.fabric.effort.begin_turn()
+
+    def _open_paths(self, sender: Sender, part: Slice) -> Iterator[bool]:
+        choices, planned = sender.choices(part), np.arange(len(part.sends.paths))
+        while True:
             is_numbered, spares = choices.numbered(planned).all(), choices.spares(sender.shunned)
             if is_numbered and not choices.unfinished:
                 break
@@ -86,7 +87,7 @@ class Readiness:
         yield True  # for the last handshakes
         # Dealing needs these as soon as a link slows.
         peers = [] if sender.paths.sprays else np.unique(part.sends.rows["peer"]).tolist()
-        while peers and take_turn():
+        while peers:
             while peers and not choices.fabric.effort.used_up:
                 choices.routes(peers.pop(), 1, frozenset())
             yield True

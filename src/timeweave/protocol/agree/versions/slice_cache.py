@@ -75,14 +75,17 @@ class Shelf:
 
     def adapt(self, roster: Roster, name: str) -> None:
         """Make sure of a slice, if it is a tree's or a use of one that is here. It is verified."""
-        slices, fabric = self._site.slices, self._site.fabric
+        slices = self._site.slices
         if is_tree(name):
+            fabric = self._site.fabric_with(roster.hosts)
             wiring = fabric.topology.wiring
             if name not in slices or slices[name].summary.wiring != wiring:
                 part = tree_slice(
                     roster, fabric, name, avoiding(self._site.steer.slow_links(wiring))
                 )
                 verify_tree(part, tree_of(len(roster.hosts))[0], roster.me, fabric)
+                if name in slices:  # whose fabric may be needed no more
+                    self.tidy_soon()
                 slices[name] = part
         elif name not in slices:
             whole = slices[origin(name)]

@@ -37,6 +37,7 @@ class Instalments:
         self._begin, self._make, self._compile = begin, make, compile_
         self._on_whole, self._on_error = on_whole, on_error
         self._steps = [begin(first, self._review)]
+        self.fabric = self._steps[0].fabric
         self._make(1, self._add)
 
     @property
