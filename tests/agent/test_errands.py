@@ -125,6 +125,32 @@ def test_another_topology_is_fetched_though_a_restore_has_used_its_revision_agai
     asyncio.run(run())
 
 
+@pytest.mark.parametrize(
+    ("groups", "places", "refreshes"), [({1: 0}, 5, 1), ({1: 0}, 0, 0), ({}, 5, 0)]
+)
+def test_an_agent_with_a_group_fetches_addresses_when_any_has_changed(groups, places, refreshes):
+    async def run():
+        errands, refreshed, beaten = errands_calling(None), [], asyncio.Event()
+
+        async def beat():
+            return HeartbeatAnswer([], cluster_revision=1, places=places)
+
+        async def refresh():
+            refreshed.append(True)
+
+        async def rest():
+            beaten.set()
+            await asyncio.Event().wait()
+
+        errands.node.groups, errands._line = groups, SimpleNamespace(until_next_heartbeat=rest)
+        errands._send_heartbeat, errands._refresh = beat, refresh
+        errands._keep_running("heartbeat", errands._beat)
+        await asyncio.wait_for(beaten.wait(), 20)
+        assert len(refreshed) == refreshes
+
+    asyncio.run(run())
+
+
 @pytest.mark.parametrize("arrives", [False, True], ids=["request lost", "answer lost"])
 def test_each_step_counts_once_in_the_metrics_though_heartbeats_fail(arrives):
     async def call(kind, beat, into, timeout_s):

@@ -6,7 +6,6 @@ import weakref
 from types import SimpleNamespace
 
 import msgspec
-import pytest
 
 from tests.client.ranks import star
 from timeweave.agent.lanes import Directory, unpack_lane
@@ -15,10 +14,10 @@ from timeweave.pump.pump import Pump
 from timeweave.remote.messages import Cluster, Registration
 
 
-def fabric_of(directory, hosts, base=None, ports=()):
+def fabric_of(directory, hosts, base=None, ports=(), heard=()):
     agents = [Registration(f"h{i}", port, "127.0.0.1", port) for i, port in enumerate(ports)]
     topology = msgspec.Raw(star(*[1] * hosts).to_json())
-    return directory.fabric(Cluster(1, topology, 1.0, base, 9000, agents))
+    return directory.fabric(Cluster(1, topology, 1.0, base, 9000, agents, heard=list(heard)))
 
 
 def lane_in(fabric):
@@ -52,11 +51,25 @@ def test_an_agent_that_a_restored_store_lacks_keeps_its_address_until_another_ha
     assert unpack_lane(load(directory, 2, ports=(2,))).port == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like another restart")
 def test_so_does_one_that_it_lists_at_an_earlier_address():
     directory = Directory(7000)
     _, present, restored = (load(directory, 2, ports=(1, port)) for port in (2, 3, 2))
     assert restored == present
+
+
+def test_an_earlier_agent_is_believed_once_the_leader_has_heard_it():
+    """A second agent was started by mistake, and the first has outlasted it."""
+    directory = Directory(7000)
+    first, _ = (load(directory, 2, ports=(1, port)) for port in (2, 3))
+    assert load(directory, 2, ports=(1, 2), heard=(True, True)) == first
+
+
+def test_a_new_address_goes_into_every_fabric_and_replaces_none():
+    directory = Directory(7000)
+    old, new = (fabric_of(directory, hosts, ports=(1, 2)) for hosts in (2, 3))
+    assert unpack_lane(lane_in(old)).port == unpack_lane(lane_in(new)).port == 2
+    assert fabric_of(directory, 3, ports=(1, 5)) is new
+    assert unpack_lane(lane_in(old)).port == unpack_lane(lane_in(new)).port == 5
 
 
 def test_an_idle_agent_keeps_no_more_than_two_wirings():

@@ -87,6 +87,9 @@ class Controller:
         if self._replan:
             host.network.at(host.network.now + 1, lambda: self.publish(self._replan(self.factors)))
 
+    def wiring(self, host: Host) -> str:
+        return host.network.topology.wiring
+
     def _answer(self, group: int) -> None:
         host, report = self._followers[group]
         if self.is_down:
@@ -96,7 +99,7 @@ class Controller:
             "",
             [Assignment(key, self.direct if key.direct else self.current.name) for key in keys],
             0,
-            host.network.topology.wiring,
+            self.wiring(host),
             dict(self.factors),
             weight=self.weight,
             coordinators=self.coordinators or [m.host for m in report.membership.members[:3]],

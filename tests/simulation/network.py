@@ -286,7 +286,10 @@ class Host:
         if self.network.topology.routing == "ecmp":
             self.pump.spray(self.incarnation, MTU - IP_UDP_BYTES, BURST_BYTES, SOURCE_PORTS)
         self.pump.advance(self.now())
-        self.node = Node(self, self.name, self.incarnation, KEY, self.network.fabric)
+        self.node = Node(self, self.name, self.incarnation, KEY, self.first_fabric())
+
+    def first_fabric(self) -> Fabric:
+        return self.network.fabric
 
     def kill(self) -> None:
         self.node, self._life, self._backlog = None, None, None

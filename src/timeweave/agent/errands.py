@@ -160,9 +160,9 @@ class Errands:
             hosts = self.node.site.fabric.topology.index
             if self._cluster.address_base:
                 return any(member.host not in hosts for member in membership.members)
-            known = self.directory.incarnations
             return any(
-                known.get(member.host) != member.incarnation or member.host not in hosts
+                not self.directory.knows(member.host, member.incarnation)
+                or member.host not in hosts
                 for member in membership.members
             )
 
@@ -293,10 +293,18 @@ class Errands:
 
         def is_stale() -> bool:
             assert self._cluster
-            flat = peers and not self._cluster.address_base
-            unknown = flat and set(peers).difference(agent.host for agent in self._cluster.agents)
+            unknown = not (self._cluster.address_base or all(map(self.directory.knows, peers)))
             other = revision != self._cluster.revision or file not in ("", self._cluster.file)
-            return bool(unknown) or other
+            return unknown or other
+
+        await self._refresh_if(is_stale)
+
+    async def _follow_moves(self, places: int) -> None:
+        """A group may need any host as a relay. An agent with no group has no such need."""
+
+        def is_stale() -> bool:
+            assert self._cluster
+            return places != self._cluster.places and bool(self.node.groups)
 
         await self._refresh_if(is_stale)
 
@@ -332,6 +340,7 @@ class Errands:
                 if answer.compare_grants:
                     self._keep_running("grants", self._compare_grants)
                 await self._catch_up(answer.cluster_revision, file=answer.file)
+                await self._follow_moves(answer.places)
             except TimeweaveError as error:
                 if isinstance(error, Refused):  # a host that has left the topology keeps a list too
                     self._keep_running("grants", self._compare_grants)
@@ -384,6 +393,7 @@ class Errands:
             await self._refresh()
         if wiring not in fabrics:
             old = await self._call("GET", f"/v1/cluster?wiring={wiring}", into=Cluster)
+            old.agents, old.heard = [], []  # a refresh may have brought a later list meanwhile
             self.node.fabric_loaded(self.directory.fabric(old), newest=False)
 
     async def _report_groups(self) -> None:

@@ -5,11 +5,14 @@ from __future__ import annotations
 import socket
 import struct
 import threading
-from dataclasses import replace
-from functools import lru_cache
+from collections import defaultdict, deque
+from dataclasses import dataclass, replace
+from functools import lru_cache, partial
+from itertools import zip_longest
 from typing import NamedTuple
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
+import msgspec
 from cachetools import LRUCache, cached
 from msgspec import structs
 from xxhash import xxh3_128_digest
@@ -24,6 +27,7 @@ from timeweave.remote.messages import Cluster, Registration
 
 Place = tuple[str, int]  # an address and a port
 
+FORMER_AGENTS = 64  # of each host, that a restored store is not believed about
 _LANE, _FAR_END = struct.Struct("<4s4sHBB"), slice(4, 10)  # pump/native/carrier.c reads it too
 
 
@@ -66,23 +70,39 @@ class _Owner(NamedTuple):
     wiring: str
 
 
+@dataclass
+class _Basis:
+    """What a fabric's lanes are made from."""
+
+    settings: Cluster  # only its address base and its MTU
+    locations: Locations
+
+
 class Directory:
-    """Builds fabrics from what the controllers say, and remembers whose each lane is."""
+    """Builds fabrics from what the controllers say, and remembers whose each lane is.
+
+    An address belongs to a host and not to a fabric, so a new one goes into all fabrics in use.
+    """
 
     def __init__(self, port: int) -> None:
         self._port = port
         self._hosts: dict[Lane, _Owner] = {}
-        self._places: dict[str, Place] = {}
         self._agents: dict[str, Registration] = {}  # the last that was heard of each host
-        self.incarnations: dict[str, int] = {}  # as the controllers last listed them
+        self._former: defaultdict[str, deque[int]]  # the incarnations that those have replaced
+        self._former = defaultdict(partial(deque, maxlen=FORMER_AGENTS))
         # Each lasts as long as the protocol keeps it.
         self._fabrics: WeakValueDictionary[str, Fabric] = WeakValueDictionary()
-        self._bases: WeakKeyDictionary[Fabric, tuple[object, Locations]] = WeakKeyDictionary()
+        self._bases: WeakKeyDictionary[Fabric, _Basis] = WeakKeyDictionary()
+
+    def knows(self, host: str, incarnation: int | None = None) -> bool:
+        """Whether it has the address of that agent, or of any agent of the host."""
+        agent = self._agents.get(host)
+        return agent is not None and incarnation in (None, agent.incarnation)
 
     def host_of(self, lane: Lane) -> str | None:
         """None for a restarted agent's old port, whose refusals say nothing of the new one."""
         owner = self._hosts.get(lane[:-1] + bytes(1))
-        return owner.host if owner and owner.place in (None, self._places.get(owner.host)) else None
+        return owner.host if owner and owner.place in (None, self._place(owner.host)) else None
 
     def lane_to(self, place: Place) -> Lane | None:
         """One that has been in use."""
@@ -90,42 +110,74 @@ class Directory:
         return next((lane for lane in self._hosts if lane[_FAR_END] == far_end), None)
 
     def locations(self, fabric: Fabric) -> Locations:
-        return self._bases[fabric][1]
+        return self._bases[fabric].locations
 
     def fabric(self, cluster: Cluster) -> Fabric:
-        """The same object for as long as nothing that it depends on changes."""
+        """The same object for as long as its topology is the same, wherever its hosts are."""
+        if moved := self._note_agents(cluster):
+            self._follow(moved)
         topology = _topology(bytes(cluster.topology), cluster.slowdown)
-        self.incarnations = {it.host: it.incarnation for it in cluster.agents}
-        # A restored store may lack agents that are running, until they have registered again.
-        taken = {(it.address, it.port) for it in cluster.agents}
-        kept = (it for it in self._agents.values() if (it.address, it.port) not in taken)
-        self._agents = {it.host: it for it in (*kept, *cluster.agents)}
-        cluster = structs.replace(cluster, agents=list(self._agents.values()))
-        places = self._places = {
-            agent.host: (agent.address, agent.port) for agent in cluster.agents
-        }
-        basis = topology, cluster.mtu, cluster.address_base or places
+        settings = Cluster(0, msgspec.Raw(), 1.0, cluster.address_base, cluster.mtu)
         known = self._fabrics.get(topology.wiring)
-        if known and self._bases[known][0] == basis:
+        if known and (known.topology, self._bases[known].settings) == (topology, settings):
             return known
-
-        self._hosts = {
-            lane: owner
-            for lane, owner in self._hosts.items()
-            if self.host_of(lane) and (owner.place or owner.wiring in self._fabrics)
-        }
-        has_classes = bool(cluster.address_base) or topology.routing == "ecmp"
+        self._forget_lanes()
+        has_classes = bool(settings.address_base) or topology.routing == "ecmp"
 
         def lane_of(route: Route) -> Lane:
             route_class = table.route_class(route) if has_classes else 0
-            lane = pack_lane(*locations.ends(route), route_class or 0)
+            lane = pack_lane(*basis.locations.ends(route), route_class or 0)
             host = topology.names[table.head[route[-1]]]
-            place = None if cluster.address_base else places.get(host, ("", 0))
+            place = None if settings.address_base else self._place(host) or ("", 0)
             self._hosts[lane] = _Owner(host, place, topology.wiring)
             return lane
 
         fabric = self._fabrics[topology.wiring] = Fabric(topology, lane_of, cluster.mtu)
         table = fabric.table
-        locations = Locations(topology, cluster, table, self._port)
-        self._bases[fabric] = basis, locations
+        basis = self._bases[fabric] = _Basis(settings, self._locate(fabric, settings))
         return fabric
+
+    def _place(self, host: str) -> Place | None:
+        agent = self._agents.get(host)
+        return (agent.address, agent.port) if agent else None
+
+    def _note_agents(self, cluster: Cluster) -> set[str]:
+        """Returns the hosts whose places have changed.
+
+        Until running agents have registered again, a restored store may lack them, or list agents
+        that they have replaced. The leader has not heard from those.
+        """
+        listed = [
+            agent
+            for agent, is_heard in zip_longest(cluster.agents, cluster.heard)
+            if is_heard or agent.incarnation not in self._former.get(agent.host, ())
+        ]
+        taken, before = {(it.address, it.port) for it in listed}, self._agents
+        kept = (it for it in before.values() if (it.address, it.port) not in taken)
+        self._agents = {it.host: it for it in (*kept, *listed)}
+        moved = self._agents.keys() - before.keys()
+        for host, was in before.items():
+            if (agent := self._agents.get(host)) and agent.incarnation != was.incarnation:
+                self._former[host].append(was.incarnation)
+            if self._place(host) != (was.address, was.port):
+                moved.add(host)
+        return moved
+
+    def _follow(self, moved: set[str]) -> None:
+        self._forget_lanes()
+        for fabric, basis in list(self._bases.items()):
+            index = fabric.topology.index
+            if not basis.settings.address_base and (known := moved & index.keys()):
+                basis.locations = self._locate(fabric, basis.settings)
+                fabric.note_moves([index[host] for host in sorted(known)])
+
+    def _locate(self, fabric: Fabric, settings: Cluster) -> Locations:
+        cluster = structs.replace(settings, agents=list(self._agents.values()))
+        return Locations(fabric.topology, cluster, fabric.table, self._port)
+
+    def _forget_lanes(self) -> None:
+        self._hosts = {
+            lane: owner
+            for lane, owner in self._hosts.items()
+            if self.host_of(lane) and (owner.place or owner.wiring in self._fabrics)
+        }

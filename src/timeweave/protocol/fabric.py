@@ -85,6 +85,7 @@ class Fabric:
         self.efficiency = (mtu - TCP_IP_BYTES) / (mtu + ETHERNET_BYTES)
         self.latency_s = _sharing_equals(topology.latency_ps / 1e12)
         self._lane_of = lane_of
+        self.moves: list[int] = []  # the hosts whose addresses have changed, in that order
         self._descriptions: dict[Path, Description] = {}
         self._trees: dict[object, np.ndarray] = {}
         self._tree_bytes, self._noise = 0, np.random.RandomState()
@@ -131,6 +132,11 @@ class Fabric:
                 [self.table.head[leg[-1]] for leg in legs[:-1]],
             )
         return self._descriptions[path]
+
+    def note_moves(self, hosts: Collection[int]) -> None:
+        """`lane_of` now gives other lanes to these. Whoever keeps ways must watch `moves`."""
+        self.moves += hosts
+        self._descriptions.clear()
 
     def way(self, path: Path, salt: int) -> Way:
         """For datagrams. Where switches hash, each salt gives the same path another chance."""

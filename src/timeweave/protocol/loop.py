@@ -81,10 +81,12 @@ class Loop:
         return sender
 
     def follow_fabrics(self) -> None:
-        """Call this whenever a fabric has been loaded or forgotten."""
+        """Call this whenever a fabric has been loaded or forgotten, or a host has moved."""
         for wiring, sender in list(self._senders.items()):
             if sender.paths.fabric is not self._fabrics.get(wiring):
                 self._retire(wiring)
+        for sender in (*self._senders.values(), *self._held):
+            sender.paths.readdress()
         for kept in (self._coordinators, self._seeds, self._steerings):
             for wiring in kept.keys() - self._fabrics.keys():
                 del kept[wiring]

@@ -30,6 +30,7 @@ class Site:
         self.world, self.host, self.incarnation, self.key = world, host, incarnation, key
         self.fabric = fabric  # the newest
         self.fabrics = {fabric.topology.wiring: fabric}  # the latest to be loaded is the last
+        self.loads = 0  # grows whenever the fabrics or their addresses may have changed
         self.groups_hosts: Callable[[], Iterable[Collection[str]]] = list
         self.slices: dict[str, Slice] = {}
         self.serials = count(incarnation % 2**24 << 32)  # unlike any earlier incarnation's
@@ -49,6 +50,7 @@ class Site:
             room_bytes = 0 if node is None else fabric.topology.hosts[node].relay_buffer_bytes
             self.world.pump.relay_room(room_bytes)
         self.fabrics.setdefault(wiring, fabric)
+        self.loads += 1
         self.steer.follow_fabrics()
 
     def fabric_with(self, hosts: Collection[str]) -> Fabric:

@@ -271,12 +271,14 @@ class Net(_Handle):
         pump.nets.add(self)
 
     def close(self) -> None:
-        """Stops its runs."""
+        """Stops its runs. One that was started from C must have been stopped or taken over."""
         for run in [run for run in self.pump.runs.values() if run.net is self]:
             run.stop(retire=False)
         if not self.closed:
+            if not native.pump_net_free(self.pump.address, self.address):
+                raise TimeweaveError("a net cannot close while a run has it")
             self.pump.nets.remove(self)
-            native.pump_net_free(self.pump.address, vars(self).pop("address"))
+            del vars(self)["address"]
 
     def set_ports(self, ports: Sequence[bool]) -> None:
         """Says which links lead to hosts, so that each leg of a path is timed by itself."""
@@ -292,6 +294,12 @@ class Net(_Handle):
         if number < 0:
             raise TimeweaveError("a path is too long, or leaves its fabric")
         return number
+
+    def readdress(self, number: int, way: bytes) -> None:
+        """A host on this path has a new address. Open runs follow, and so do their resends."""
+        given = number, way, len(way) // LANE_BYTES
+        if not native.pump_path_lanes(self.pump.address, self.address, *given):
+            raise TimeweaveError("a path keeps its number of lanes")
 
     def spray(self, sprays: bool) -> bool:
         """Whether frames travel as datagrams from now on, which they can if the pump `sprays`."""

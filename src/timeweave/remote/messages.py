@@ -51,6 +51,8 @@ class Cluster(msgspec.Struct):
     mtu: int = 9000
     agents: list[Registration] = []
     file: str = ""  # the topology's hash, as a restore uses revisions again
+    heard: list[bool] = []  # of each agent: whether this leader has heard it, or only read of it
+    places: int = 0  # a hash of the agents' addresses and ports; 0 with an address base
 
 
 class PlanKey(msgspec.Struct, frozen=True):

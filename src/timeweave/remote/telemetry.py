@@ -168,6 +168,7 @@ class HeartbeatAnswer(msgspec.Struct):
     survey: bool = False  # one is under way, and has orders to poll for
     cluster_revision: int = 0
     file: str = ""  # as the cluster's
+    places: int = 0  # likewise
     unknown: list[Membership] = []  # of its open calls: POST these whole to /v1/groups/members
     compare_grants: bool = False  # the agent should show which list of grants it holds
 

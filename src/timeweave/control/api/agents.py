@@ -70,7 +70,7 @@ def hear_heartbeat(
     agent, cluster = heartbeat.agent, leader.cluster
     watch(leader, connection, agent, heartbeat.stopping)
     if cluster.is_replaced(agent):  # it was held up on its way
-        return HeartbeatAnswer([], False, cluster.settings.revision)
+        return HeartbeatAnswer([], False, cluster.settings.revision, places=cluster.places)
     if must_settle := cluster.register(agent):
         leader.planning.poke()
     leader.groups.note_launches(agent.host, heartbeat.launches)
@@ -79,6 +79,7 @@ def hear_heartbeat(
     traces = leader.telemetry.hear(heartbeat)
     answer = HeartbeatAnswer(traces, leader.surveys.running, cluster.settings.revision)
     answer.file, answer.compare_grants = cluster.file, leader.grants.wants_word_from(agent)
+    answer.places = cluster.places
     answer.unknown = leader.telemetry.memberships.ask(heartbeat.open_calls, leader.catalog.groups)
     return _once_settled(leader, answer) if must_settle else answer
 

@@ -13,6 +13,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from xxhash import xxh32_intdigest
 
 from timeweave.control.state import drains
 from timeweave.control.state.address_space import addresses_for, first_base
@@ -48,6 +49,10 @@ class Hope(IntEnum):
     NONE, DEAD_LINKS, SILENT_HOSTS = range(3)
 
 
+def _hash_of_place(agent: Registration | None) -> int:
+    return xxh32_intdigest(f"{agent.host} {agent.address} {agent.port}".encode()) if agent else 0
+
+
 class ClusterState:
     def __init__(self, catalog: Catalog) -> None:
         self._catalog = catalog
@@ -60,6 +65,7 @@ class ClusterState:
         self._lost: set[str] = set()  # silent at once, until they are heard
         self.ailing = frozenset[str]()  # hosts that are sick or starved now
         self.epoch = 0  # grows with any change to the topology, drains, factors or live agents
+        self._places = sum(map(_hash_of_place, catalog.agents.values()))
         self.settings = catalog.settings.get("cluster", ClusterSettings())
         self._adopt(Topology((), ()), b"")
 
@@ -76,6 +82,12 @@ class ClusterState:
         """The name of the present topology's file, which changes with any of its details."""
         self.require_topology()
         return self.settings.wirings[-1].file
+
+    @property
+    def places(self) -> int:
+        """It changes with any agent's address or port, if other agents go by those."""
+        self.require_topology()
+        return 0 if self.settings.wirings[-1].address_base else self._places
 
     def require_topology(self) -> None:
         if not self.settings.wirings:
@@ -117,6 +129,7 @@ class ClusterState:
         for table in (self._catalog.agents, self._catalog.coordinators):
             for host in table.keys() - hosts:
                 del table[host]
+        self._places = sum(map(_hash_of_place, self._catalog.agents.values()))
         log.info("topology applied", extra={"revision": self.settings.revision})
 
     async def describe(self, name: str | None) -> Cluster:
@@ -133,6 +146,8 @@ class ClusterState:
             settings.mtu,
             list(self._catalog.agents.values()),
             wiring.file,
+            [host in self._heard_s for host in self._catalog.agents],
+            self.places,
         )
 
     def register(self, agent: Registration) -> bool:
@@ -149,6 +164,7 @@ class ClusterState:
             return False
         require(len(agent.address) < 256 and 0 < agent.port < 65536, "not an address and a port")
         self._catalog.agents[agent.host] = agent
+        self._places += _hash_of_place(agent) - _hash_of_place(known)
         self._silent.discard(agent.host)
         self._is_silent[host], self._shunned[host] = False, agent.host in self.drained_hosts
         self.epoch += 1

@@ -400,7 +400,7 @@ class Peers:
         self._peers: dict[Agent, Peer] = {}
         self._ways: dict[str, Way | None] = {}
         self._direct: dict[str, Path] = {}  # the paths of those with no relay, where known
-        self._fabric = site.fabric
+        self._fabric, self._loads = site.fabric, site.loads
         self._bad: dict[int, float] = {}
         self._relay_left_s = -inf
         self.deaf_s = -inf  # when frames to or from here last failed, until a full packet passes
@@ -459,11 +459,11 @@ class Peers:
         return self._bad
 
     def _renew_ways(self, bad: dict[int, float]) -> None:
-        if bad != self._bad or self.site.fabric is not self._fabric:
-            direct = self._direct.items() if self.site.fabric is self._fabric else ()
+        if bad != self._bad or self.site.loads != self._loads:
+            direct = self._direct.items() if self.site.loads == self._loads else ()
             self._direct = {host: path for host, path in direct if bad.keys().isdisjoint(path)}
             self._ways = {host: self._ways[host] for host in self._direct}  # none would be better
-            self._bad, self._fabric = bad, self.site.fabric
+            self._bad, self._fabric, self._loads = bad, self.site.fabric, self.site.loads
             self.ways_revision += 1
 
     def ways_to(self, hosts: Iterable[str]) -> list[Way]:

@@ -23,6 +23,7 @@ from timeweave.protocol.slices import Path
 from timeweave.protocol.suspects import Search
 from timeweave.protocol.suspects import avoiding as avoiding
 from timeweave.protocol.untried import untried
+from timeweave.pump.tables import LANE_BYTES
 
 REMEMBERED_TRIES = 64
 PORT_TRIES = 5  # where switches hash; after these, two of three go by other addresses as well
@@ -44,9 +45,11 @@ class WaySearch:
     def __init__(self, site: Site, host: str) -> None:
         self._site, self._host = site, host
         self._fabric: Fabric | None = None
+        self._moves = 0  # of that fabric's hosts, that its trips allow for
         self._bad: dict[int, float] = {}
         self._tries = 0  # unanswered
         self._scouted_s = inf  # since when a scout's way would be news
+        self._trip = Trip((), None, b"", 0.0)
         self._spare: Trip | None = None
         self._tried: dict[float, Trip] = {}  # the latest spares, by when they left
 
@@ -60,8 +63,12 @@ class WaySearch:
         if fabric is not known:
             if known and known.topology.wiring != fabric.topology.wiring:
                 self._bad = {}
-            self._fabric, self._tried, self._tries = fabric, {}, 0
+            self._fabric, self._moves, self._tried, self._tries = fabric, len(fabric.moves), {}, 0
             self._take(self._choose())
+        elif self._moves != len(fabric.moves):
+            self._moves, self._trip = len(fabric.moves), self._readdressed(self._trip)
+            self._spare = self._spare and self._readdressed(self._spare)
+            self._tried = {at_s: self._readdressed(trip) for at_s, trip in self._tried.items()}
         return self._trip
 
     @property
@@ -183,6 +190,13 @@ class WaySearch:
         fabric = self.fabric
         by_address = not fabric.knows_routes and bool(fabric.describe(proof.out).relays)
         return self._trip_of(proof.out, proof.back, proof.salt, by_address)
+
+    def _readdressed(self, trip: Trip) -> Trip:
+        """By the same links and ports, since those may have taken long to find."""
+        if not trip.way:
+            return trip
+        salt = trip.way[LANE_BYTES - 1] - 1
+        return self._trip_of(trip.out, trip.links[len(trip.out) :], salt, trip.by_address)
 
     def _trip_of(self, out: Path, back: Path, salt: int, by_address: bool) -> Trip:
         fabric = self.fabric

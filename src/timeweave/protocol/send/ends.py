@@ -46,6 +46,12 @@ class Ends:
             if host in self._first:
                 self._choose(host)
 
+    def readdress(self, hosts: Set[int]) -> None:
+        """The pump keeps a copy of the lanes to each host, and these hosts' have changed."""
+        for host in hosts & self._chosen.keys():
+            del self._chosen[host]
+            self._choose(host)
+
     def _ports(self, links: Set[int]) -> set[int]:
         table, me = self._table, self._paths.me
         return {k for k in links if table.tail[k] == me or table.head[k] < table.host_count}

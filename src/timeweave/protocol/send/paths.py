@@ -9,7 +9,7 @@ import numpy as np
 
 from timeweave.protocol import tuning
 from timeweave.protocol.advice import link_type
-from timeweave.protocol.fabric import Fabric, salted
+from timeweave.protocol.fabric import Fabric, Way, salted
 from timeweave.protocol.send.bonds import Bonds
 from timeweave.protocol.send.bypasses import Bypasses
 from timeweave.protocol.send.ends import Ends
@@ -44,6 +44,7 @@ class Paths:
         self.lanes: list[Lane] = []  # the first of each
         self.round_trips_s: list[float] = []
         self._numbers: dict[tuple[Path, int, bool], int] = {}
+        self._moves = len(fabric.moves)  # that its lanes allow for
         self._diverse: dict[int, np.ndarray] = {}  # the order of the shortest routes to a host
         self._first_diverse: dict[int, list[Path]] = {}  # which every new version asks for
 
@@ -61,12 +62,9 @@ class Paths:
         """
         if (number := self._numbers.get((path, stripe, throughout))) is None:
             self.fabric.effort.spend(tuning.NEW_PATH_US)
-            way, round_trip_s, rate, relays = self.fabric.describe(path)
+            _, round_trip_s, rate, relays = self.fabric.describe(path)
             legs = self.fabric.legs(path) if relays else ()
-            way = with_onward_stripes(self.fabric, self.me, legs, way)
-            if stripe:
-                end = len(way) if throughout else LANE_BYTES
-                way = salted(way[:end], stripe - 1) + way[end:]
+            way = self._way(path, stripe, throughout)
             links = [*path, *(self.link_count + relay for relay in relays)]
             # A relay passes a frame on only once it has all of it.
             rate = (
@@ -87,6 +85,28 @@ class Paths:
             elif not relays:
                 self.ends.consider(path, self.lanes[-1])
         return number
+
+    def _way(self, path: Path, stripe: int, throughout: bool) -> Way:
+        way, _, _, relays = self.fabric.describe(path)
+        way = with_onward_stripes(
+            self.fabric, self.me, self.fabric.legs(path) if relays else (), way
+        )
+        if stripe:
+            end = len(way) if throughout else LANE_BYTES
+            way = salted(way[:end], stripe - 1) + way[end:]
+        return way
+
+    def readdress(self) -> None:
+        """Follow the hosts whose addresses have changed. Every path keeps its number."""
+        moved, self._moves = set(self.fabric.moves[self._moves :]), len(self.fabric.moves)
+        entries = {link for host in moved for link in self.fabric.table.links_in[host]}
+        for name, number in self._numbers.items() if moved else ():
+            if not entries.isdisjoint(name[0]):
+                self.net.readdress(number, way := self._way(*name))
+                if self.lanes[number] != way[:LANE_BYTES]:
+                    self.net.pump.reset(self.lanes[number])  # so that its frames are sent again
+                    self.lanes[number] = way[:LANE_BYTES]
+        self.ends.readdress(moved)
 
     def drop_lanes(self, links: set[int]) -> None:
         """These are back, but TCP would go on backing off on the connections across them."""

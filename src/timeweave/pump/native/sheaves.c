@@ -85,6 +85,9 @@ void sheaf_answer(Pump *pump, Connection *from) {
     connection_review(pump, from);
 }
 
+/* Its strands to the old address break or fall silent, and are dialled again as any others are. */
+void sheaf_readdress(Sheaf *sheaf, const uint8_t *lane) { memcpy(sheaf->lane, lane, LANE_BYTES); }
+
 void sheaves_free(Net *net) {
     for (Sheaf *sheaf; (sheaf = net->sheaves); free(sheaf)) net->sheaves = sheaf->older;
 }
