@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from timeweave.control.groups.membership.reachability import (
+    CROWD,
     GUESS_S,
     PATIENCE_S,
     QUIET_S,
@@ -61,6 +62,16 @@ def test_a_guess_that_does_not_come_gives_way():
     muster, came = Muster({1}), guessing(JOINS[1:])
     assert muster.contacts(JOINS[1:], came, (), GUESS_S) is None and muster.anchor.host == "h1"
     assert all(muster.has_question_for(it.join) for it in came)
+
+
+@pytest.mark.parametrize(("late", "anchor"), [(2 * CROWD - 9, "h0"), (1, "h1")])
+def test_an_anchor_is_replaced_for_its_own_silence_and_not_for_the_leaders_queue(late, anchor):
+    """The first `late` hosts' repeated requests have yet to be read."""
+    joins = [replace(JOINS[0], ticket=f"t{n}", host=f"h{n}", ranks=(n,)) for n in range(2 * CROWD)]
+    muster, now_s = Muster(), QUIET_S + 1
+    assert muster.contacts(joins, [Asking(join, 0.0, 0.0) for join in joins], (), 0.0) is None
+    came = [Asking(join, 0.0, now_s * (n >= late)) for n, join in enumerate(joins)]
+    assert muster.contacts(joins, came, (), now_s) is None and muster.anchor.host == anchor
 
 
 def test_a_host_that_nobody_blames_is_found_to_be_cut_off():

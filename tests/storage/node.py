@@ -5,12 +5,14 @@ Run as: node.py STATE INDEX DATA
 
 import asyncio
 import sys
+import time
 from pathlib import Path
 
 import msgspec
 import uvloop
 from aiohttp import web
 
+from timeweave.control.storage.apart import apart
 from timeweave.control.storage.opening import open_storage
 from timeweave.errors import TimeweaveError
 from timeweave.logs import set_up_logs
@@ -18,7 +20,7 @@ from timeweave.remote.statedir import StateDir, split_address
 
 
 async def main(state: StateDir, index: int, data: Path) -> None:
-    async with open_storage(state, index, data) as storage:
+    async with apart(open_storage(state, index, data)) as storage:
         store, blobs = storage.store, storage.blobs
 
         async def publish(key, data):
@@ -28,9 +30,17 @@ async def main(state: StateDir, index: int, data: Path) -> None:
         async def fetch(key):
             return await blobs.get((await store.get(key)).value.decode())
 
+        async def hang(seconds):
+            """As a turn of the loop that serves callers can, under thousands of them."""
+            store.note_callers(1, 0)
+            time.sleep(seconds)
+            store.note_callers(1, 0)
+
         async def handle(request):
             name, *arguments = msgspec.msgpack.decode(await request.read())
-            call = {"publish": publish, "fetch": fetch}.get(name) or getattr(store, name)
+            call = {"publish": publish, "fetch": fetch, "hang": hang}.get(name) or getattr(
+                store, name
+            )
             try:
                 return web.Response(body=msgspec.msgpack.encode(await call(*arguments)))
             except TimeweaveError as error:
