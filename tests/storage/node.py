@@ -12,7 +12,6 @@ import msgspec
 import uvloop
 from aiohttp import web
 
-from timeweave.control.storage.apart import apart
 from timeweave.control.storage.opening import open_storage
 from timeweave.errors import TimeweaveError
 from timeweave.logs import set_up_logs
@@ -20,7 +19,7 @@ from timeweave.remote.statedir import StateDir, split_address
 
 
 async def main(state: StateDir, index: int, data: Path) -> None:
-    async with apart(open_storage(state, index, data)) as storage:
+    async with open_storage(state, index, data) as storage:
         store, blobs = storage.store, storage.blobs
 
         async def publish(key, data):

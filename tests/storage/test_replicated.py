@@ -22,7 +22,7 @@ pytestmark = pytest.mark.cluster
 
 def etcd_of(replicas, index) -> int:
     pid = replicas.processes[index].pid
-    return int(Path(f"/proc/{pid}/task/{pid}/children").read_text())
+    return int("".join(it.read_text() for it in Path(f"/proc/{pid}/task").glob("*/children")))
 
 
 def recover(replicas, *lost):

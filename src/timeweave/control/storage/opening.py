@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 
 from timeweave.control.lifetimes import run_until_closed
+from timeweave.control.storage.apart import apart
 from timeweave.control.storage.blobs import Blobs
 from timeweave.control.storage.disk import FILES_FOLDER, STORE_FILE, exclusive
 from timeweave.control.storage.files import LocalDisk
@@ -37,6 +38,15 @@ async def open_storage(
     `listen` or else its own address. A lone one takes another cluster's data only with `adopt`.
     """
     state.address_of(index)  # refuses an index that the cluster lacks
+    opening = _open(state, index, data, listen, adopt)
+    async with apart(opening) if len(state.controllers) > 1 else opening as (store, blobs):
+        yield Storage(store, blobs)
+
+
+@asynccontextmanager
+async def _open(
+    state: StateDir, index: int, data: Path, listen: str | None, adopt: bool
+) -> AsyncIterator[tuple[Store, Blobs]]:
     count = len(state.controllers)
     async with AsyncExitStack() as stack:
         stack.enter_context(exclusive(data))
@@ -53,7 +63,7 @@ async def open_storage(
             store, blobs = await open_replica(stack, state, index, data, listen, local, disk)
         run_until_closed(stack, blobs.keep_repaired())
         run_until_closed(stack, local.keep_checked())
-        yield Storage(store, blobs)
+        yield store, blobs
 
 
 def check_is_own(position: Position, state: StateDir, data: Path) -> None:

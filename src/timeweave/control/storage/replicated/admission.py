@@ -9,9 +9,10 @@ import asyncio
 import contextlib
 import secrets
 import time
+from collections.abc import Iterable
 from urllib.parse import urlsplit
 
-from timeweave.control.storage.lineage import pending_restore
+from timeweave.control.storage.lineage import Copy, pending_restore
 from timeweave.control.storage.replicated.etcd_client import EtcdClient
 from timeweave.control.storage.replicated.generation import PROBE_TIMEOUT_S
 from timeweave.control.storage.replicated.neighbours import RETRY_S, Neighbours
@@ -21,9 +22,7 @@ from timeweave.control.storage.replicated.peers import (
     Peer,
     Phase,
     Report,
-    generation_of,
 )
-from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.errors import Unavailable
 
 JOIN_WITHIN_S = 30.0
@@ -74,38 +73,65 @@ async def promote(etcd: EtcdClient, candidate: Candidate) -> bool:
 
 
 class Sponsors:
-    """The controllers that could admit this one."""
+    """The controllers that could admit this one.
 
-    def __init__(self, neighbours: Neighbours, mirror: SqliteStore) -> None:
-        self._neighbours, self._mirror = neighbours, mirror
-        self.least = 0  # it has promised to join no earlier generation, though one may live on
+    A generation begins only once a majority has been halted for it. Those promise to join no
+    earlier one, so that no earlier one has a majority again. The promise is kept in memory, since
+    a disk may be old. So this controller joins a generation only if
+
+    1. it has promised or joined one since it started, and none that is later than this; or
+    2. a majority of the controllers, asked just now, vote in it. Then no later one has begun.
+    """
+
+    def __init__(self, neighbours: Neighbours) -> None:
+        self._neighbours = neighbours
+        self.least: int | None = None  # the earliest generation that rule 1 allows
+
+    def promise(self, generation: int) -> None:
+        self.least = max(self.least or 0, generation)
 
     def latest(self) -> list[Report]:
-        """Those of the latest generation that has a quorum.
-
-        A founder is a quorum by itself, and may be one that an operator has gone on without. So it
-        is passed over if the mirror is later. A generation that a majority votes in is in force
-        whatever the mirror says, which may be from another history.
-        """
-        least = generation_of(self._mirror.latest)
+        """Those of the latest generation that has a quorum, and that this one may join."""
+        reports = self._neighbours.reports.values()
         able = [
             report
-            for report in self._neighbours.reports.values()
-            if report.quorum and report.generation >= self.least
-            if report.backed or report.ready or report.generation >= least
+            for report in reports
+            if report.quorum
+            if self._allows(report.generation) or self._has_majority(report.generation, reports)
         ]
         number = max((report.generation for report in able), default=0)
         return [report for report in able if report.generation == number]
 
-    async def check_nothing_pending(self, cluster: str) -> None:
+    def is_barred(self) -> bool:
+        """Whether some generation has a quorum, and this controller may join none."""
+        return any(it.quorum for it in self._neighbours.reports.values()) and not self.latest()
+
+    async def choose(self) -> None:
+        """Begin a join. Raises Unavailable unless the latest generation may still be joined."""
+        number = self._any_report().generation
+        if not self._allows(number):
+            reports: list[Report] = []
+            asked = [asyncio.create_task(_report_of(peer)) for peer in self._neighbours.others]
+            try:
+                for answer in asyncio.as_completed(asked):
+                    reports += await answer
+                    if self._has_majority(number, reports):
+                        break
+                else:
+                    raise Unavailable("no majority of the controllers is voting")
+            finally:
+                for task in asked:
+                    task.cancel()
+        self.least = number
+
+    async def check_nothing_pending(self, own: Copy, cluster: str) -> None:
         """Raises Unavailable if joining would replace a backup that can still be put in force.
 
         One that may be old is set aside, like any other history.
         """
-        index, own = self._neighbours.own_index, self._mirror.describe()
         if not own.pending:
             return
-        sponsor = self._any()
+        index, sponsor = self._neighbours.own_index, self._any()
         if pending_restore({index: own, sponsor.index: await sponsor.describe()}, cluster) == index:
             raise Unavailable(
                 "a backup has been restored here, but the other controllers have kept running: "
@@ -113,6 +139,13 @@ class Sponsors:
             )
 
     async def admission(self, candidate: Candidate) -> Admission:
+        admitted = await self._admission(candidate)
+        if not self._allows(admitted.generation):
+            raise Unavailable("it was admitted to a generation that has ended")
+        self.promise(admitted.generation)
+        return admitted
+
+    async def _admission(self, candidate: Candidate) -> Admission:
         """Another may be the learner. It rests after a failure, and this one then has its turn."""
         deadline_s = time.monotonic() + JOIN_WITHIN_S + 2 * PROBE_TIMEOUT_S
         while time.monotonic() < deadline_s:
@@ -136,7 +169,22 @@ class Sponsors:
         if not listed:
             raise Unavailable("its learner was removed")
 
+    def _allows(self, generation: int) -> bool:
+        return self.least is not None and generation >= self.least
+
+    def _has_majority(self, generation: int, reports: Iterable[Report]) -> bool:
+        return sum(it.generation == generation for it in reports) >= self._neighbours.majority
+
     def _any(self) -> Peer:
+        return self._neighbours.peers[self._any_report().index]
+
+    def _any_report(self) -> Report:
         if not (sponsors := self.latest()):
             raise Unavailable("the other controllers have no quorum")
-        return self._neighbours.peers[secrets.choice(sponsors).index]
+        return secrets.choice(sponsors)
+
+
+async def _report_of(peer: Peer) -> list[Report]:
+    with contextlib.suppress(Unavailable):
+        return [await peer.report()]
+    return []

@@ -15,6 +15,7 @@ from timeweave.control.storage.replicated.commits import MANIFEST_KEY, changes_i
 from timeweave.control.storage.replicated.etcd_client import EtcdClient, Pair
 from timeweave.control.storage.replicated.neighbours import Neighbours
 from timeweave.control.storage.replicated.peers import GENERATION_SHIFT, Phase, generation_of
+from timeweave.control.storage.replicated.roll_call import RollCall
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.control.storage.store import ABSENT, Entry, in_commits
 from timeweave.errors import Unavailable
@@ -44,7 +45,7 @@ class Generation:
     ) -> None:
         self.number, self.etcd = number, etcd
         self._mirror, self._neighbours, self._fetcher = mirror, neighbours, fetcher
-        self._changed = neighbours.changed
+        self._changed, self.roll_call = neighbours.changed, RollCall(number, neighbours)
         self._base = number << GENERATION_SHIFT
         self._durable, self._ended = 0, False
         self._compacted, self._due_s, self._history_bytes = 0, time.monotonic(), 0
@@ -158,6 +159,8 @@ class Generation:
         own = {key: ABSENT if at == ABSENT else at - self._base for key, at in expect.items()}
         reply = await self.etcd.commit(with_manifest(changes), own, ANSWER_WITHIN_S)
         await self.wait_durable(self._base + reply.header.revision)
+        if not (changes and reply.succeeded):  # it was only a read, so no mirror vouches for it
+            await self.roll_call.require_majority(self.roll_call.begin(), ANSWER_WITHIN_S)
         return reply.succeeded
 
     async def wait_durable(self, revision: int) -> None:

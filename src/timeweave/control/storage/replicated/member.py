@@ -83,7 +83,7 @@ class Member:
         self.trouble = self._obstacle = ""
         self._etcd_address, self._setup, self._mirror = etcd_address, setup, mirror
         self._fetcher, self._cluster = fetcher, state.identity
-        self._sponsors = Sponsors(neighbours, mirror)
+        self._sponsors = Sponsors(neighbours)
         self._promise_file = promise_file
         self._promised = 0
         with contextlib.suppress(OSError, ValueError):  # damaged is no worse than empty
@@ -117,6 +117,8 @@ class Member:
             etcd=self._setup.program.version,
             few=self._few,
             proven=self._proven,
+            least=self._sponsors.least or 0,
+            barred=self._phase is Phase.WAITING and self._sponsors.is_barred(),
         )
 
     def why_not_ready(self) -> str:
@@ -157,6 +159,7 @@ class Member:
         self._check_life(order)
         self._life = life = secrets.token_hex(8)
         self._not_before_s = time.monotonic() + RETRY_S
+        self._sponsors.promise(order.generation)
         await self._stop()
         if order.generation > self._promised and not self._mirror.watchdog.stalled:
             # The coordinator needs only a majority's promises.
@@ -179,8 +182,6 @@ class Member:
                     self._check_waiting(order)
                     await self._setup.make_room()
                     self._check_waiting(order)
-                    if order.is_partial:
-                        self._sponsors.least = order.generation
                     return True
         return False
 
@@ -303,7 +304,8 @@ class Member:
         await self._vote(generation)
 
     async def _join(self) -> None:
-        await self._sponsors.check_nothing_pending(self._cluster)
+        await self._sponsors.check_nothing_pending(self._mirror.describe(), self._cluster)
+        await self._sponsors.choose()
         await self._setup.make_room()
         url = member_url(self.index, self._etcd_address)
         candidate = Candidate(self.index, url, await self.neighbours.unresolved())
@@ -328,7 +330,7 @@ class Member:
         log.info("voting", extra={"generation": generation.number})
         try:
             watches = self._probe(generation), self._adopt(generation), self._watch_disk()
-            await race(generation.follow(), *watches)
+            await race(generation.follow(), generation.roll_call.run(), *watches)
         finally:
             generation.end()
             self.generation, self._quorum, self._few = None, False, False

@@ -86,6 +86,9 @@ class Report(msgspec.Struct, frozen=True):
     etcd: tuple[int, int] = (0, 0)  # its version
     few: bool = False  # its etcd cluster has fewer voters than a majority of the controllers
     proven: bool = False  # it has been current since its process started, so its copy is not old
+    # Releases up to 0.7 send none of these.
+    least: int = 0  # as in `admission.Sponsors`
+    barred: bool = False  # it waits, and may join none of the generations that have a quorum
 
     @property
     def is_earlier(self) -> bool:
@@ -103,7 +106,7 @@ class Order(msgspec.Struct, frozen=True):
     # That copy may be an old one. Earlier releases know this by its other name.
     begins_epoch: bool = msgspec.field(default=False, name="is_restore")
     overruled: tuple[str, ...] = ()  # if that copy is a backup: see `lineage`
-    is_partial: bool = False  # some controllers were not halted, and may be running
+    is_partial: bool = False  # for release 0.7: some were not halted, and may be running
     left_out: tuple[int, ...] = ()  # the controllers whose disks were not seen
 
 

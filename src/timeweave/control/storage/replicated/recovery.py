@@ -49,7 +49,10 @@ def leaderless(reports: Collection[Report]) -> bool:
 
 def lacks_members(reports: Collection[Report]) -> bool:
     """A founder is a quorum by itself, though the others may be unable to join it."""
-    return not leaderless(reports) and leaderless([r for r in reports if not r.few])
+    if leaderless(reports):
+        return False
+    is_shut = any(r.barred for r in reports) and not any(r.backed for r in reports)
+    return is_shut or leaderless([r for r in reports if not r.few])
 
 
 class Coordinator:
@@ -110,7 +113,7 @@ async def recover(
     """
     if not any(report.is_earlier for report in reports):
         in_force(await _copies(peers, reports), cluster)  # so that a refusal uses up no numbers
-    generation = max(report.promised for report in reports) + 1 + skipped
+    generation = max(max(report.promised + 1, report.least) for report in reports) + skipped
     halted = await asyncio.gather(
         *(peer.halt(Order(r.life, generation)) for peer, r in zip(peers, reports, strict=True))
     )

@@ -16,6 +16,7 @@ from timeweave.control.storage.files import Fetcher, LocalDisk
 from timeweave.control.storage.replicated import peers
 from timeweave.control.storage.replicated.credentials import Credentials
 from timeweave.control.storage.replicated.etcd_process import EtcdSetup, find_etcd
+from timeweave.control.storage.replicated.generation import ANSWER_WITHIN_S
 from timeweave.control.storage.replicated.member import Member
 from timeweave.control.storage.replicated.neighbours import Neighbours
 from timeweave.control.storage.replicated.peer_server import serve_peers
@@ -59,10 +60,12 @@ class ReplicatedStore(Store):
 
     async def _read(self, read: Callable[[], Awaitable[T]]) -> T:
         generation = self._member.voting()
+        call = generation.roll_call.begin()
         await generation.catch_up()
         answer = await read()
         # A reader may act on what it saw, so power loss must not be able to take that back.
         await generation.wait_durable(self._mirror.latest)
+        await generation.roll_call.require_majority(call, ANSWER_WITHIN_S)
         return answer
 
 
