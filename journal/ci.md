@@ -86,3 +86,8 @@ PyTorch is now installed while the planner's kernels compile, and the wheel does
 One test failed by chance. The scripted worker looked for its script and then read it, and the test removed the script in between. The error looked like a bug of the planner, so the request was turned down. The worker now only reads.
 
 All tests but the simulations were also run in sixteen parts, each confined to two cores. They passed, and took 120 minutes in sum, so a whole run on two cores now takes over two hours.
+
+## Links that are timed
+
+Two tests failed in a fresh clone by measuring a shaped link 5.4% and 12% slow, and passed alone. One ran among the other cluster tests, and the other beside the simulations.
+A token bucket loses rate whenever its timer or its packets wait for a busy core. Both now have the mark `calibration`, and run after every other part has ended. Their limits are unchanged.

@@ -4,6 +4,7 @@
 #   in_front NAME COMMAND...       on every core, with its output shown as it comes
 #   beside NAME COMMAND...         on the other cores; in front, if there are few
 #   in_spare_time NAME COMMAND...  on those too; at a low priority, if there are few
+#   on_idle_cores NAME COMMAND...  in front, once all the others have ended
 #   finish                         waits, shows the output, and ends with each part's failures
 
 cores=$(nproc)
@@ -43,14 +44,24 @@ in_spare_time() { in_session $((cores < 16 ? 10 : 0)) "$@"; }
 
 lines_of() { grep -aE "$2" "$logs/$1" | awk '!seen[$0]++' || true; }
 
-finish() {
-    local name failed=0
+collect() {
+    local name
     for name in "${!running[@]}"; do
         wait "${running[$name]}" && statuses[$name]=0 || statuses[$name]=$?
         unset "running[$name]"
         echo "== $name"
         cat "$logs/$name"
     done
+}
+
+on_idle_cores() {
+    collect
+    in_front "$@"
+}
+
+finish() {
+    local name failed=0
+    collect
     echo "== Summary, after $SECONDS s"
     for name in "${names[@]}"; do
         if ((statuses[$name] == 0)); then

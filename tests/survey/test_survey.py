@@ -322,6 +322,7 @@ def test_closed_ports_and_small_mtus_are_named_and_not_taken_for_bad_cables(quir
 
 
 @pytest.mark.cluster
+@pytest.mark.calibration
 def test_the_command_checks_real_switches_and_hosts(tmp_path):
     stated, quirks = leaves(2, 3), ["firewall", "exit-address", "no-ports"]
     with api.up(

@@ -33,7 +33,7 @@ from timeweave.model.topology_file import save_topology
 from timeweave.testbed import api
 from timeweave.testbed.linux import program
 
-pytestmark = pytest.mark.cluster
+pytestmark = [pytest.mark.cluster, pytest.mark.calibration]
 
 IP_RECVERR, SO_TIMESTAMPNS = 11, 35
 
