@@ -89,6 +89,7 @@ class Leader:
             is_submitted=lambda job: job in catalog.jobs,
             are_joined=self._are_joined,
             health=self.health,
+            hosts_of=self.jobs.hosts_of,
         )
         self.telemetry = Telemetry()
         self.rendezvous.standstills.on_loss = self.telemetry.totals.lose

@@ -33,3 +33,4 @@ class Custody(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     floor: Number = NOT_HELD  # from which the last step that counts began. Any below is outdated
     wait_s: float = 0.0  # for which it would yet wait for a holder of what the others lack
     unfit: tuple[int, ...] = ()  # rank ids whose state does not fit its arrays
+    is_sharded: bool = False  # so its launch makes no step while a rank is missing

@@ -191,7 +191,7 @@ BUGS = {
     so_it_does_in_a_loop_that_only_shrinks: first_open_call_is_taken_for_raised,
     a_kept_start_is_used_after_a_reform: calls_stay_in_their_generation,
     a_rank_is_left_out_with_a_step_that_counts: planting(recovery, "_copy", nothing),
-    a_rank_returns_after_many_reforms: planting(joining.Seat, "somebody_waits", lambda _: False),
+    a_rank_returns_after_many_reforms: planting(joining.Seat, "somebody_waits", lambda *_: False),
     a_second_host_fails_while_a_newcomer_gets_the_state: parts_are_numbered_first,
     a_subgroup_is_kept_for_a_generation: planting(group.Group, "_close_subgroups", nothing),
     a_host_comes_back_after_the_end: planting(joining.Seat, "announce_end", nothing),

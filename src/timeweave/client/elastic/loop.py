@@ -165,9 +165,10 @@ def joined(
     """
     check_options(rejoin_timeout_s, keywords)
     keeps_sick = not read_replace_sick(replace_sick)
-    requests: list[Join] = []
+    is_spare = False  # whatever the controllers remember of its launch
 
     def join(identity: Identity, request: Join) -> Group:
+        nonlocal is_spare
         request = replace(first_request(identity, request, spares), keeps_sick=keeps_sick)
         key = this_process(), identity.state.path, request.group, identity.launch_id, request.ranks
         if key in launches_run:
@@ -175,8 +176,9 @@ def joined(
         if identity.is_added:
             place = find_launch(identity, request, rejoin_timeout_s)
             identity, request = _referred(identity, request, place)
-        requests.append(request)
+        is_spare = request.is_spare
         group = _enter(identity, request, rejoin_timeout_s, state)
+        is_spare = bool(request.spares)
         launches_run.add(key)
         return group
 
@@ -184,7 +186,7 @@ def joined(
         with connect(_join=join, **keywords) as group:
             yield group
     except JobEnded as error:
-        raise SpareUnused(str(error)) if requests and requests[0].spares else error from None
+        raise SpareUnused(str(error)) if is_spare else error from None
 
 
 def _referred(identity: Identity, request: Join, to: Referral) -> tuple[Identity, Join]:
@@ -252,7 +254,7 @@ def custody_of(
     if not keeper:
         return Custody(wait_s=wait_s)
     held = keeper.held(sorted({keeper.state.number, coming} - {NOT_HELD}))
-    return Custody(held, keeper.floor, wait_s, unfit)
+    return Custody(held, keeper.floor, wait_s, unfit, bool(keeper.state.sections))
 
 
 def _persist(joiner: Joiner, ask: Callable[[], T], timeout_s: float, was_member: bool) -> T:

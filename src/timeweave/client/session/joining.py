@@ -375,12 +375,13 @@ class Seat:
         notice = self.request(orphaned=True, stranded=True, incarnation=incarnation)
         self._joiner.crash_notice = notice
 
-    def somebody_waits(self) -> bool:
-        """Whether a reform would now admit a process. It may block for some seconds."""
+    def somebody_waits(self, timeout_s: float = 5 * POLL_S) -> bool:
+        """Whether a reform would now admit a process, or has gone on without this one."""
         peek = self.request(peeks=True, protocol=ipc.PROTOCOL, has_stepped=self.has_stepped)
         if lacking := self.lacking:
             peek = replace(peek, lacks=lacking[0], lacked_s=time.monotonic() - lacking[1])
-        return bool(self.new_joiner().ask_once(peek, 5 * POLL_S).replacements)
+        answer = self.new_joiner().ask_once(peek, timeout_s)
+        return bool(answer.replacements) or answer.left_out
 
     def announce_end(self, generation: int, timeout_s: float) -> None:
         """Tell the controllers that the run is finished, so that they tell any who come back."""

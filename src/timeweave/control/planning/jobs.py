@@ -168,11 +168,7 @@ class Jobs:
         jobs, topology = self._catalog.jobs, self._cluster.topology
         require(name in jobs or len(jobs) < MAX_JOBS, f"there are {MAX_JOBS} jobs; remove some")
         job = jobs.get(name, Job(owner=owner))
-        had = self._catalog.demands_in(job.answer)
-        if active := self._assignments.active.get(name):
-            had += (demand for demand, need in active.needs.items() if need.groups)
-        had += filter(None, [job.answer.extent])
-        closed = self._cluster.drained_hosts.difference(*(it.hosts for it in had))
+        closed = self._cluster.drained_hosts - self.hosts_of(name)
         for demand in filter(None, (extent, *demands)):
             for host, ranks in zip(find_hosts(topology, demand.hosts), demand.ranks, strict=True):
                 spec = topology.hosts[host]
@@ -180,6 +176,14 @@ class Jobs:
                 drained = f"{spec.name!r} is drained; leave it out of `hosts`"
                 require(spec.name not in closed, drained)
         return job
+
+    def hosts_of(self, name: str) -> set[str]:
+        """Those that the job has been submitted with, or runs on. A drain leaves them to it."""
+        answer = self._catalog.jobs.get(name, Job()).answer
+        had = [*self._catalog.demands_in(answer), *filter(None, [answer.extent])]
+        if active := self._assignments.active.get(name):
+            had += (demand for demand, need in active.needs.items() if need.groups)
+        return {host for demand in had for host in demand.hosts}
 
     def previous(self, name: str) -> int:
         """The revision that `rollback JOB` returns to, or 0. It may have been collected."""

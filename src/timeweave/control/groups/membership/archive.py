@@ -43,6 +43,11 @@ def _decode(entry: Entry) -> Record:
     return msgspec.msgpack.decode(entry.value, type=Record)
 
 
+def _kind(group: str, record: Record) -> tuple[str, int]:
+    """Its owner and job, with which a launch's name begins, and its size."""
+    return group.removesuffix(RUN).rpartition(":")[0], record.launch_size
+
+
 def _needs_trace(record: Record) -> bool:
     group = record.membership.group
     return group == launch_name(group) or bool(record.settled) or record.last_step is not None
@@ -59,6 +64,7 @@ class Archive:
         self._decoded: LRUCache[str, tuple[bytes, Record]] = LRUCache(MAX_DECODED)
         self._epoch: str | None = None
         self._runs: dict[str, set[str]] | None = None  # by launch id, once any has been asked for
+        self._unended: dict[tuple[str, int], dict[str, list[str]]] = {}  # their hosts, by `_kind`
         self._is_listed, self._listing = False, asyncio.Lock()
 
     async def epoch(self) -> str:
@@ -74,22 +80,35 @@ class Archive:
 
     async def runs_with(self, launch_id: str) -> list[Record]:
         """The records of the launches under `run` that have this id, or have had it."""
+        await self._list_runs()
+        groups = sorted((self._runs or {}).get(launch_id, ()))
+        records = [(await self.read(group))[0] for group in groups]
+        return [it for it in records if it and launch_id in (it.launch_id, *it.earlier)]
+
+    async def runs_like(self, record: Record) -> dict[str, list[str]]:
+        """The hosts of each other launch under `run` of its job and size that has not ended."""
+        await self._list_runs()
+        alike = self._unended.get(_kind(record.membership.group, record), {})
+        return {group: hosts for group, hosts in alike.items() if group != record.membership.group}
+
+    async def _list_runs(self) -> None:
         async with self._listing:
             if not self._is_listed:
-                self._runs = {}
+                self._runs, self._unended = {}, {}
                 for entry in await self._store.scan(PREFIX):
                     if entry.key.endswith(RUN):
                         self._list(entry.key.removeprefix(PREFIX), _decode(entry))
                 self._is_listed = True
-        groups = sorted((self._runs or {}).get(launch_id, ()))
-        records = [(await self.read(group))[0] for group in groups]
-        return [it for it in records if it and launch_id in (it.launch_id, *it.earlier)]
 
     def _list(self, group: str, record: Record) -> None:
         if self._runs is None or not group.endswith(RUN):
             return
         for launch_id in record.launch_id, *record.earlier:
             self._runs.setdefault(launch_id, set()).add(group)
+        alike = self._unended.setdefault(_kind(group, record), {})
+        alike[group] = [member.host for member in record.membership.members]
+        if record.ended is not None or not alike[group]:
+            del alike[group]
         if self._is_listed and len(self._runs) > MAX_LISTED_IDS:
             self._runs, self._is_listed = None, False
 
@@ -109,9 +128,11 @@ class Archive:
     async def write(self, group: str, record: Record, revision: int) -> bool:
         """False if it is no longer at that revision, or another controller leads."""
         key = PREFIX + group
-        self._list(group, record)
         changes = {key: msgspec.msgpack.encode(record)}
-        return await self._store.commit(changes, self._fence | {key: revision})
+        try:
+            return await self._store.commit(changes, self._fence | {key: revision})
+        finally:  # only now, since the first listing may be made meanwhile
+            self._list(group, record)
 
     async def read_farewells(self, launch: str) -> bytes | None:
         entry = await self._store.get(FAREWELLS_PREFIX + launch)

@@ -13,7 +13,8 @@ A *member* was in the present generation; anyone else is an *outsider*. The rule
    outsider in their place shortens either wait. Under `run` it also waits for whoever may hold
    what the rest lack of the state (see `custody`).
 5. Hosts are left out if they cannot reach the others now (see `muster`), or else for the ranks'
-   blame (see `blame`). But half must remain, or `min_size`.
+   blame (see `blame`). But half must remain, or `min_size`, and none is left out if that would
+   bring the group below `min_size`.
 6. An outsider must have been in the launch, or show its id. If such outsiders stand for every rank,
    they go on as in rule 1, after waiting for any member that may live and has no successor among
    them. Idle processes alone never do, and one that has waited beside the members' steps joins
@@ -26,6 +27,7 @@ A *member* was in the present generation; anyone else is an *outsider*. The rule
 9. The same ranks on the same hosts keep their order, so a resumption renumbers nobody.
 10. In a launch with spares, outsiders take the places that `spares` gives them. No leader can know
     that no spare waits, so such a launch needs all ranks for a step, unless it has a `min_size`.
+    So does any launch with a sharded state.
 """
 
 from __future__ import annotations
@@ -135,6 +137,19 @@ class Record(msgspec.Struct, frozen=True):
     # Under `run`, as the launch began: by rank, the first rank of its process, if that is another.
     firsts: dict[int, int] = {}
 
+    @property
+    def is_waiting(self) -> bool:
+        """Whether its generation lacks a rank without which it makes no step."""
+        return self.needs_all and self.membership.size < self.launch_size
+
+    def has_had_process(self, join: Join) -> bool:
+        """Whether a member of its latest generation was launched just as this new process is."""
+        origin = join.origins[0]
+        is_in_place = origin < self.launch_size and origin not in self.origins
+        is_in_place &= not any(origin in place for place in self.vacant)
+        is_new = join.generation < 0 and not join.has_waited
+        return is_new and (is_in_place or origin in self.origins.values())
+
     def origin_of(self, rank: int) -> int:
         return self.origins.get(rank, rank)
 
@@ -183,6 +198,11 @@ class Record(msgspec.Struct, frozen=True):
             return join.admit and join.launch_id in self.earlier
         return join.launch not in ("", self.membership.launch)
 
+    def has_left_out(self, join: Join) -> bool:
+        if self.has_member(join):
+            return False
+        return 0 <= join.generation <= self.membership.generation or self.has_outlived(join)
+
     def has_member(self, join: Join) -> bool:
         """It may have given up on a resumption just as that was decided."""
         its = self.membership
@@ -213,6 +233,19 @@ def first_record(join: Join) -> Record:
     places = zip(hosts, join.first_members, strict=True)
     members = tuple(Member(host, 0, ranks) for host, ranks in places)
     return Record(Membership(join.job, join.group, 0, members, -1, join.launch, join.silence_s))
+
+
+def lost_record(joins: Sequence[Join]) -> Record:
+    """A launch's record from before its generation 0, as far as all of its ranks can tell."""
+    first = _next(None, _latest(joins), -1)
+    membership = msgspec.structs.replace(first.membership, generation=-1, launch=joins[0].launch)
+    launch_id = joins[0].launch_id or draw_launch_id(membership.group)
+    known = {"membership": membership, "launch_id": launch_id, "min_size": _least_size(joins)}
+    return msgspec.structs.replace(first, **known)
+
+
+def _least_size(joins: Iterable[Join]) -> int:
+    return min(filter(None, (join.launch_min_size for join in joins)), default=0)
 
 
 def decide(
@@ -384,7 +417,7 @@ def _launch(
             own_reason="no member of its job has come to give it a rank",
         )
     launch_id = launch_id or draw_launch_id(arrivals[0].group)
-    min_size = min(filter(None, (join.launch_min_size for join in arrivals)), default=0)
+    min_size = _least_size(arrivals)
     firsts = {rank: min(j.ranks) for j in arrivals if j.admit for rank in sorted(j.ranks)[1:]}
     if record is None:
         first = _next(None, arrivals, -1)
@@ -477,6 +510,10 @@ def _reform(
     everybody = [*fit, *outsiders]  # whose calls fail until enough of them reach each other
     # Arrays that a run has just been given are not yet reported, and would go with their host.
     may_drain = not custodian.has_state or newest(members) != NOT_HELD
+    is_sharded = any(join.custody and join.custody.is_sharded for join in members)
+    # A launch that would wait for more ranks, and so make no step, has no need of the limit.
+    least = 0 if is_sharded or record.spare_ranks else max(join.min_size for join in members)
+    least *= len(ranks_of(everybody)) >= least
 
     def line_ups(left_out: Collection[str]) -> Iterator[list[Join]]:
         staying = [join for join in members if join.host not in left_out]
@@ -484,7 +521,7 @@ def _reform(
         unfit = (spares.hosts - contacts.reached).union(left_out)
         for kept in spares.line_ups(near, unfit, custodian.is_holder, may_drain):
             are_enough = staying and _are_enough(old, staying, ranks_of([*kept, *staying]))
-            yield kept if kept and are_enough else everybody
+            yield kept if are_enough and len(ranks_of(kept)) >= max(least, 1) else everybody
 
     kept = custodian.choose(chain(line_ups(far | (suspects & record.suspects)), line_ups(far)))
     if kept is everybody and contacts.beyond:
@@ -498,7 +535,7 @@ def _reform(
         following,
         floor=custodian.floor,
         strays=custodian.strays(kept, away),
-        needs_all=following.has_spares and not may_shrink,
+        needs_all=is_sharded or (following.has_spares and not may_shrink),
     )
 
 

@@ -29,7 +29,7 @@ from itertools import chain
 from msgspec.structs import replace
 
 from timeweave.control.groups.liveness.presence import MAX_GROUPS
-from timeweave.control.groups.membership.generations import Record, Wait, ranks_of
+from timeweave.control.groups.membership.generations import Record, Wait, lost_record, ranks_of
 from timeweave.control.groups.membership.quorums import (
     Origin,
     Places,
@@ -186,7 +186,8 @@ def with_quorums(
     """
     old, members = record.membership, list(filter(record.has_member, joins))
     if not members:
-        return formed
+        # Lost members have usually outdated what the others hold, but not by waiting.
+        return replace(formed, floor=record.floor) if is_current and record.is_waiting else formed
     everybody = ranks_of(old.members)
     hosts = {rank: member.host for member in old.members for rank in member.ranks}
     # One that missed its admission asks from the generation before, and is the same process.
@@ -241,19 +242,22 @@ def objection(
     )
 
 
-def caught_up(record: Record, joins: Sequence[Join]) -> Record | None:
+def caught_up(record: Record | None, joins: Sequence[Join]) -> Record | None:
     """Rule 5: the record of that generation. It has the same members, and is owed no verdict.
 
     One on a subgroup's step may have been lost, so nobody may be asking for that. Every earlier
     generation counts as a reform, so that the ranks' next number is one that they have never had.
     """
-    old, generations = record.membership, {(join.generation, join.epoch) for join in joins}
-    everybody = set(range(record.launch_size))
-    if len(generations) != 1 or not everybody == ranks_of(joins) == ranks_of(old.members):
+    generations = {(join.generation, join.epoch) for join in joins}
+    if len(generations) != 1 or ranks_of(joins) != set(range(joins[0].launch_size)):
+        return None
+    record = record or lost_record(joins)
+    old = record.membership
+    if not set(range(record.launch_size)) == ranks_of(joins) == ranks_of(old.members):
         return None
     for join in joins:
         is_under_run = join.admit or join.spares or join.custody
-        if is_under_run or join.resuming or join.questions or join.launch != old.launch:
+        if is_under_run or join.questions or join.launch != old.launch:
             return None
     generation, epoch = generations.pop()
     if generation <= old.generation:

@@ -21,6 +21,7 @@ from timeweave.control.groups.membership.archive import FORGOTTEN
 from timeweave.control.groups.membership.blame import Blame
 from timeweave.control.groups.membership.generations import Record, Wait, first_record
 from timeweave.control.groups.membership.reachability import Asking, Contacts, Muster
+from timeweave.control.groups.membership.relaunches import SUPERSEDED
 from timeweave.control.groups.membership.replacements import Replacements
 from timeweave.control.groups.membership.resumption_watch import Vigil
 from timeweave.control.groups.membership.state_holders import Custodian
@@ -187,16 +188,15 @@ class Meeting:
         return join.ticket in record.tickets
 
     def has_left_out(self, join: Join) -> bool:
-        record = self.record
-        if record is None or record.has_member(join):
-            return False
-        return 0 <= join.generation <= record.membership.generation or record.has_outlived(join)
+        return bool(self.record and self.record.has_left_out(join))
 
     def refusal(self, join: Join) -> str:
         """Why asking again would not help, if so."""
         if (record := self.record) and (record.ended is not None or not record.has_member(join)):
             if record.end_of(join) is not None:
                 return _ENDED
+            if record.has_outlived(join) and record.membership.launch == SUPERSEDED:
+                return record.broken
             if record.has_outlived(join):
                 return NO_RECORD if record.membership.launch == FORGOTTEN else _LAUNCHED_AGAIN
             if self.has_left_out(join):
@@ -262,13 +262,19 @@ class Meeting:
             deserted=may_admit and self.is_deserted and bool(record and record.spare_ranks),
             may_admit=may_admit,
             steps_beside=may_admit and self.stepped_s > (arrival.first_s if arrival else now),
-            has_spares=bool(record and record.spare_ranks and record.is_own(join)),
+            has_spares=self._is_among_spares(join),
             needs_members=self.needs_members_from(join),
             ended=record.end_of(join) if record else None,
         )
         if answer != self.last_delay[0]:
             self.last_delay = answer, msgspec.json.encode(answer)
         return self.last_delay[1]
+
+    def _is_among_spares(self, join: Join) -> bool:
+        """A process in the stead of one that finished the run shows that the id was used again."""
+        if not (record := self.record) or not (record.spare_ranks and record.is_own(join)):
+            return False
+        return record.ended is None or not record.has_had_process(join)
 
     def _unmade(self, subgroup: Awaited, now: float) -> Awaited | None:
         if now >= self.unused[0]:

@@ -59,7 +59,9 @@ class Replacements:
             _, rest_s = self._rests.pop(join.process, (0.0, 0.0))
             was_unneeded = join.spares and not has_room
             if join.ticket not in formed.tickets and formed.may_admit(join) and not was_unneeded:
-                rest_s = min(max(2 * rest_s, FIRST_REST_S), LONGEST_REST_S)
+                # A job that only waits loses nothing by trying often.
+                longest_s = FIRST_REST_S if formed.is_waiting else LONGEST_REST_S
+                rest_s = min(max(2 * rest_s, FIRST_REST_S), longest_s)
                 self._rests[join.process] = now_s + rest_s, rest_s
             slow.update(join.cause.ranks if join.cause and join.cause.kind == "slow" else ())
         recently = max(formed.membership.generation - RELAPSE_GENERATIONS, 1)
