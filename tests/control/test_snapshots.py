@@ -8,6 +8,8 @@ import pytest
 
 from benchmarks.clusters import leaf_spine
 from tests.control.granting import Unplanned
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from tests.waiting import eventually
 from timeweave.control.groups.liveness.attendance import Attendance
 from timeweave.control.groups.membership import generations, rendezvous
@@ -172,7 +174,15 @@ def test_nor_does_it_go_on_again_once_those_that_went_on_have_exited(launch):
 
 
 @pytest.mark.parametrize("admit", [False, True])
+@still_open("the other half may have gone on alone before a rollback", f"^{DOUBTED}$")
 def test_after_a_restart_most_go_on_without_a_silent_host(launch, admit):
+    with launch.service.running():
+        outcome = launch.go_on(2, 3, admit=admit)
+    require(outcome is True, outcome)
+
+
+@pytest.mark.parametrize("admit", [False, True])
+def test_after_a_restart_three_of_four_go_on(launch, admit):
     with launch.service.running():
         assert launch.go_on(1, 2, 3, admit=admit) is True
 

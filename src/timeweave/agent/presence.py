@@ -20,6 +20,7 @@ import msgspec
 from cachetools import TTLCache
 
 from timeweave.agent.beacon import Beacon, Watch
+from timeweave.agent.crash_notes import CrashNotes
 from timeweave.agent.farewells import Farewells
 from timeweave.agent.line import Line
 from timeweave.agent.sounding import Soundings
@@ -98,6 +99,7 @@ class Reporter:
         self._finished: deque[tuple[str, int]] = deque(maxlen=MAX_FINISHED)  # likewise
         self._has_farewell = False  # some of those cannot wait
         self._finished_file = folder.with_name(f"{folder.name}-finished")
+        self.crash_notes = CrashNotes(folder.name)
         self._farewells = Farewells(folder.with_name(f"{folder.name}-left"))
         self._unused: TTLCache[Holding, None] = TTLCache(UNUSED_GROUPS, UNUSED_S, time.monotonic)
         self._exited: TTLCache[Holding, None] = TTLCache(EXITED_RANKS, EXITED_S, time.monotonic)
@@ -120,6 +122,7 @@ class Reporter:
             self._finished_file.unlink()
             self._finished += msgspec.msgpack.decode(unsaved, type=list[tuple[str, int]])
             self._has_farewell = True
+        self.crash_notes.inherit()
         for heir in self._heirs:
             processes.attach(heir, launch_of(heir.membership), heir.ranks)  # type: ignore[arg-type]
         self._look()
@@ -129,6 +132,7 @@ class Reporter:
         bequests = [_Bequest(heir.name, heir.membership, heir.ranks) for heir in self._heirs]
         bequests += self._exits
         self._farewells.bequeath()
+        self.crash_notes.close()
         if self._finished:
             with contextlib.suppress(OSError):
                 self._folder.parent.mkdir(parents=True, exist_ok=True)
@@ -185,6 +189,8 @@ class Reporter:
 
     def holdings(self, group: str = "") -> list[Holding]:
         """The places that this host's processes hold, in this group or else in any but routes."""
+        for note in () if group else self.crash_notes.look():
+            self.note_exit(note.membership, note.ranks)
         # An heir may have closed the group while no agent ran, so it counts only until it is back.
         back = {each.beacon.name for each in self._clients if each.beacon}
         heirs = self._heirs if time.monotonic() < self._started_s + HEIR_HOLDS_S else ()

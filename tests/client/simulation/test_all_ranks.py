@@ -142,13 +142,24 @@ def test_a_new_launch_under_the_name_of_one_with_spares_may_shrink():
 REFUSED = still_open("they may have gone on alone before a rollback", "^the reform was refused")
 
 
-@pytest.mark.parametrize("dead", [["h0"], pytest.param(["h0", "h2"], marks=REFUSED)], ids=len)
-def test_a_job_outlives_hosts_that_die_while_the_controllers_restart(dead):
+@pytest.mark.parametrize(
+    ("dead", "how"),
+    [
+        (["h0"], "crash"),
+        (["h0"], "lose power"),
+        (["h0", "h2"], "crash"),
+        pytest.param(["h0", "h2"], "lose power", marks=REFUSED),
+    ],
+    ids=str,
+)
+def test_a_job_outlives_hosts_that_die_while_the_controllers_restart(dead, how):
     """Each shard has a living holder, and a spare waits for each place."""
     with sharded(spares=2) as job:
         restore(job.cluster, dict(job.cluster.entries))
         for host in dead:
             strike(job, "kill", host, 5)
+            if how == "lose power":
+                job.cluster.clear_memory(host)
         job.run(2)
         job.run(90, lambda before=job.applied: job.applied > before)
         waits = [each.waiting for each in job.cluster.term.rendezvous._meetings.values()]

@@ -337,6 +337,28 @@ def test_half_go_on_after_a_restart_only_if_agents_saw_the_other_half_exit(has_a
         assert result == (0,) if has_agent else "rank 1 may have gone on alone" in str(result)
 
 
+@pytest.mark.parametrize("has_gone_on", [False, True])
+def test_or_if_their_next_agents_know_where_they_ended(has_gone_on):
+    def work(group):
+        group.barrier()
+        stage.sleep(5 if has_gone_on and group.rank else 60)
+        members = group.reform().members
+        stage.sleep(100)
+        return members
+
+    with staged(2) as stage:
+        stays, crashes = stage.launch(work, range(2))
+        stage.kernel.run(2)
+        backup = dict(stage.cluster.entries)
+        freeze(stage, [stays], [0])
+        stage.kernel.run(50)
+        restore(stage.cluster, backup)
+        stage.kill(1, crashes)
+        stage.cluster.start_agent("h1")
+        (result,) = stage.results([stays], 400)
+        assert "no record of this group" in str(result) if has_gone_on else result == (0,)
+
+
 def test_half_of_an_older_subgroup_go_on_once_it_has_been_seen_working():
     def work(group):
         subgroup = group.subgroup(range(4))

@@ -8,6 +8,7 @@ from tests.client.simulation.sharded import sharded, strike
 def lose_power(job, host, for_s):
     """No connection is seen to close."""
     job.freeze([job.cluster.agents[host], *job.on(host)])
+    job.cluster.clear_memory(host)
     job.cluster.world.after(for_s, job.kill, host, 0)
 
 
@@ -32,6 +33,7 @@ def test_so_it_does_if_nothing_starts_the_rebooted_hosts_rank_again():
         job.run(10)
         job.cluster.agents["h1"].die()
         job.end(job.ranks[1])
+        job.cluster.clear_memory("h1")
         job.cluster.start_agent("h1")
         job.may_load = True
         is_prompt = job.run(40, lambda: job.loads)

@@ -88,6 +88,8 @@ def test_deaths_that_one_leader_saw_count_under_the_next(kind):
         for host in ("h1", "h2") * (kind == "exit"):  # its successor will not list the exit
             job.cluster.restart_agent(host, 1)
         job.run(10)
+        for host in "h1", "h2":
+            job.cluster.clear_memory(host)
         job.cluster.kill_leader()
         job.run(25)
         before = job.ranks[0].state.step

@@ -1,0 +1,80 @@
+"""An agent learns where the ranks of a crashed one ended, and only from this machine's memory."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from timeweave.agent import crash_notes
+from timeweave.agent.crash_notes import CrashNotes
+from timeweave.model.membership import Membership
+
+
+@pytest.fixture(autouse=True)
+def memory(tmp_path, monkeypatch):
+    (boot := tmp_path / "boot").write_text("first")
+    monkeypatch.setattr(crash_notes, "MEMORY", tmp_path)
+    monkeypatch.setattr(crash_notes, "BOOT_ID", boot)
+
+
+@pytest.fixture
+def rank():
+    waiting = [sys.executable, "-c", "import sys; sys.stdin.read()"]
+    with subprocess.Popen(waiting, stdin=subprocess.PIPE) as process:
+        yield process
+
+
+def agent(*generations, of=None, host="h0") -> CrashNotes:
+    notes = CrashNotes(host)
+    notes.inherit()
+    for generation in generations:
+        notes.note(of.pid, Membership("job", "g", generation, ()), (3,))
+    return notes
+
+
+def ends(notes):
+    return [(it.membership.generation, it.ranks) for it in notes.look()]
+
+
+def test_it_names_a_ranks_last_generation_once_the_process_has_ended(rank):
+    agent(0, 1, of=rank)
+    assert ends(second := agent()) == []
+    rank.communicate()
+    assert (ends(second), ends(second)) == ([(1, (3,))], [])
+    assert (ends(agent()), ends(agent(host="h1"))) == ([(1, (3,))], [])
+
+
+def test_a_rank_that_outlives_its_agent_is_noted_anew(rank):
+    agent(0, of=rank)
+    agent(1, of=rank)
+    rank.communicate()
+    assert ends(agent()) == [(1, (3,))]
+
+
+def test_a_note_that_cannot_be_brought_up_to_date_is_gone(rank, monkeypatch):
+    def full(*_):
+        raise OSError("no space left")
+
+    first = agent(0, of=rank)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "open", full)
+        first.note(rank.pid, Membership("job", "g", 1, ()), (3,))
+    rank.communicate()
+    assert ends(agent()) == []
+
+
+def test_notes_of_another_boot_claim_nothing(rank):
+    agent(0, of=rank)
+    rank.communicate()
+    crash_notes.BOOT_ID.write_text("second")
+    assert ends(agent()) == []
+
+
+def test_no_file_outlasts_an_orderly_stop_or_stays_for_long(rank, tmp_path):
+    agent(0, of=rank).close()
+    agent(0, of=rank, host="h1")
+    (left,) = tmp_path.glob(crash_notes.PREFIX + "*")
+    os.utime(left, (0, 0))
+    agent()
+    assert not left.exists()
