@@ -198,6 +198,16 @@ def test_a_spare_outlasts_a_pause_of_its_own_that_is_longer_than_the_rejoin_time
         job.make_steps(3, within_s=30)
 
 
+def test_a_spare_with_no_time_to_rejoin_stays_while_its_job_lives(monkeypatch):
+    monkeypatch.setattr("tests.client.simulation.sharded.ARRIVAL_TIMEOUT_S", 10)
+    with sharded(hosts=2, parts=(), rejoin_timeout_s=0) as job:
+        job.run(45)
+        assert not job.ranks[2].end
+        for host in job.present:
+            strike(job, "kill", host)
+        assert job.run(45, lambda: job.ranks[2].end)
+
+
 @pytest.mark.parametrize("after_s", [0.02, 0.7])
 def test_so_it_does_if_the_pause_begins_before_a_try_has_an_answer(monkeypatch, after_s):
     monkeypatch.setattr("tests.client.simulation.sharded.ARRIVAL_TIMEOUT_S", 30)

@@ -184,7 +184,10 @@ def joined(
 
     try:
         with connect(_join=join, **keywords) as group:
-            yield group
+            try:
+                yield group
+            finally:  # or the loop's copies of the state would wait for a collection of cycles
+                group._joiner.on_answer = None
     except JobEnded as error:
         raise SpareUnused(str(error)) if is_spare else error from None
 

@@ -40,4 +40,6 @@ class Rejoining:
 
     @property
     def is_over(self) -> bool:
+        if self._was_alive:  # however short the timeout
+            return False
         return self.since_s == inf or time.monotonic() > self.since_s + self._timeout_s

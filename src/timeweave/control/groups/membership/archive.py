@@ -107,7 +107,7 @@ class Archive:
             self._runs.setdefault(launch_id, set()).add(group)
         alike = self._unended.setdefault(_kind(group, record), {})
         alike[group] = [member.host for member in record.membership.members]
-        if record.ended is not None or not alike[group]:
+        if not record.is_open:
             del alike[group]
         if self._is_listed and len(self._runs) > MAX_LISTED_IDS:
             self._runs, self._is_listed = None, False

@@ -138,6 +138,11 @@ class Record(msgspec.Struct, frozen=True):
     firsts: dict[int, int] = {}
 
     @property
+    def is_open(self) -> bool:
+        """Whether its launch has not finished, nor been superseded or forgotten."""
+        return self.ended is None and bool(self.membership.members)
+
+    @property
     def is_waiting(self) -> bool:
         """Whether its generation lacks a rank without which it makes no step."""
         return self.needs_all and self.membership.size < self.launch_size
