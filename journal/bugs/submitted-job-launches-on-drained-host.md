@@ -10,4 +10,4 @@ Found by a tester, a model that had written none of the code.
 
 **Cost.** None.
 
-**Test.** `test_a_submitted_job_launches_only_on_drained_hosts_that_it_has` in `tests/client/test_replacements.py`.
+**Test.** `test_only_a_job_that_has_had_a_drained_host_may_launch_there` in `tests/control/test_new_launches.py`.

@@ -1,7 +1,6 @@
 """What a launch under `run` learns from the controllers, and tells them, on a real store."""
 
 import asyncio
-import contextlib
 import functools
 import itertools
 
@@ -166,12 +165,3 @@ async def test_a_hosts_requests_share_one_answer_and_a_bad_one_fails_alone():
     ).membership:
         pass
     assert answers[0] is answers[1] is answers[2]
-
-
-@pytest.mark.parametrize("has_host", [False, True])
-@in_event_loop
-async def test_a_submitted_job_launches_only_on_drained_hosts_that_it_has(has_host):
-    facts = {"is_submitted": lambda _: True, "hosts_of": lambda _: {"h0", f"h{2 - has_host}"}}
-    rendezvous = Rendezvous(SqliteStore(":memory:"), drained=lambda: {"h1"}, **facts)
-    with contextlib.nullcontext() if has_host else pytest.raises(InputError, match="is drained"):
-        await ask(rendezvous, [request(1)])

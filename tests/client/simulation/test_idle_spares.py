@@ -199,6 +199,11 @@ def test_a_spare_outlasts_a_pause_of_its_own_that_is_longer_than_the_rejoin_time
 
 
 def test_a_spare_with_no_time_to_rejoin_stays_while_its_job_lives(monkeypatch):
+    def end_try(rejoining, real=Rejoining.end_try):
+        real(rejoining)
+        rejoining.since_s -= 1e-6  # as a real clock would have gone on
+
+    monkeypatch.setattr(Rejoining, "end_try", end_try)
     monkeypatch.setattr("tests.client.simulation.sharded.ARRIVAL_TIMEOUT_S", 10)
     with sharded(hosts=2, parts=(), rejoin_timeout_s=0) as job:
         job.run(45)

@@ -7,6 +7,8 @@ from tests.client.simulation.programs import staged
 from tests.client.simulation.sharded import sharded, strike
 from tests.client.simulation.test_lost_records import restore
 from tests.client.simulation.test_run import Launch
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from timeweave import CollectiveError, JobEnded, State
 from timeweave.remote.rendezvous import Answer
 
@@ -198,6 +200,7 @@ def test_no_host_is_left_out_if_that_would_bring_the_group_below_its_min_size():
         assert stage.results(programs) == [(0, 1)] * 2
 
 
+@still_open("after a failure a reform gives a silent host only 2.5 s", "^the paused host is out")
 def test_a_short_pause_beside_a_death_leaves_out_only_the_dead():
     def work(group):
         with pytest.raises(CollectiveError):
@@ -213,7 +216,9 @@ def test_a_short_pause_beside_a_death_leaves_out_only_the_dead():
         for each in programs[1], stage.cluster.agents["h1"]:
             each.freeze()
             stage.cluster.world.after(14, each.thaw)
-        assert stage.results(programs) == [(0, 1, 2)] * 3
+        ends = stage.results(programs)
+    require(ends[0] != (0, 2), "the paused host is out")
+    assert ends == [(0, 1, 2)] * 3
 
 
 @pytest.mark.parametrize("has_record", [False, True], ids=["no record", "an old one"])
