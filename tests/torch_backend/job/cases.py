@@ -5,7 +5,7 @@
 A case is a function of a job. Each runs in a fork, whose output goes to a file in the folder. The
 way is `job`, or `plain` for an ordinary process group, which gives the bits to expect. A fault such
 as `crash=3` or `lose=7` strikes rank 0 once, at the end of that step. A crash ends only the worker.
-A loss ends the whole process, so a spare must take the rank.
+A loss ends the whole process, so a spare must take the rank. `trial=4` asks for a trial of a step.
 """
 
 import gc
@@ -18,6 +18,7 @@ import sys
 import traceback
 import warnings
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -87,6 +88,9 @@ def run_case(module, case, way, *faults):
     function = getattr(sys.modules[module], case)
     size = int(os.environ["WORLD_SIZE"]) - int(os.environ.get("TIMEWEAVE_SPARES", "0"))
     run.faults = {int(step): kind for kind, step in (it.split("=") for it in faults)}
+    trials = [
+        step for step in list(run.faults) if run.faults[step] == "trial" and run.faults.pop(step)
+    ]
     run.supervisor = os.getpid()
     for name in "TIMEWEAVE_LAUNCH", "TIMEWEAVE_LAUNCH_ID":
         os.environ[name] = hashlib.sha256((os.environ[name] + run.name).encode()).hexdigest()[:16]
@@ -94,6 +98,7 @@ def run_case(module, case, way, *faults):
         function()
     elif way == "job":
         with Job(rejoin_timeout_s=120) as job:
+            job.steps = partial(job.steps, trial_steps=trials)
             function(job)
     elif int(os.environ["RANK"]) < size:
         with plain(size) as job:

@@ -1,6 +1,8 @@
 """How a Job begins and ends, and what it refuses. Cases for `cases.py`, on two ranks."""
 
+import itertools
 import os
+import queue
 import random
 import signal
 import socket
@@ -186,18 +188,18 @@ def keeps_the_time_unchecked(job):
 
 
 def keeps_the_time_and_an_unnamed_count(job):
-    clock, named, unnamed = {}, [], []
+    clock, named, unnamed = {}, torch.zeros(1), itertools.count()
     for _ in count(job, sharded={"clock": clock, "named": named}):
         clock["now"] = time.monotonic_ns()
-        unnamed.append(1)
-        named.append(len(unnamed))
+        named += next(unnamed)
 
 
 def goes_wrong_later(job):
-    named, unnamed = [], []
+    named, unnamed = [], queue.Queue()  # which the Job does not look into
     for step in count(job, sharded={"named": named}, trial_steps=[2, 3, 8]):
-        unnamed += [1] * (step == 6)
-        named.append(len(unnamed))
+        if step == 6:
+            unnamed.put(1)
+        named.append(unnamed.qsize())
 
 
 def draws_unseeded_in_its_setup():
@@ -224,13 +226,13 @@ def reads_a_file_that_it_opened_first():
         file.read(10)
         with Job() as job:
             file.read(job.step)
-            for step in count(job):
+            for step in count(job, trial_steps=[4]):
                 assert file.read(1)[0] == 10 + step
 
 
 def checks_once():
     with Job(check="once") as job:
-        for step in count(job):
+        for step in count(job, trial_steps=[4]):
             assert torch.are_deterministic_algorithms_enabled() == (step <= 4)
 
 

@@ -10,7 +10,7 @@ from tests.torch_backend.job.launches import MARKS, assert_same_bits, launch, ma
 
 pytestmark = MARKS
 
-FAULTS = "job:crash=3:crash=8"
+FAULTS = "job:crash=3:trial=5:crash=8"
 CARRIED, STOPPED = (
     [f"{module}:{case}" for module in ("habits", "trainers") for case in marked(module, decorator)]
     for decorator in ("carried", "stopped")
@@ -21,8 +21,8 @@ UNSEEN = "habits:counter_that_matters_later"
 @pytest.fixture(scope="module")
 def outputs(bed, tmp_path_factory):
     names = [f"{case}:{way}" for case in CARRIED for way in ("plain", FAULTS)]
-    names += [f"{case}:job" for case in STOPPED]
-    names += [f"{UNSEEN}:plain", f"{UNSEEN}:job", f"{UNSEEN}:job:crash=11"]
+    names += [f"{case}:job:trial=4" for case in STOPPED]
+    names += [f"{UNSEEN}:plain", f"{UNSEEN}:job", f"{UNSEEN}:job:trial=4", f"{UNSEEN}:job:crash=11"]
     return launch(bed, tmp_path_factory.mktemp("cases"), names, ranks=1)
 
 
@@ -35,7 +35,7 @@ def test_a_loop_as_written_ends_with_the_same_bits(outputs, case):
 
 @pytest.mark.parametrize("case", STOPPED)
 def test_unnamed_state_stops_a_job_in_its_first_steps_with_no_fault(outputs, case):
-    output = outputs[f"{case}:job"]
+    output = outputs[f"{case}:job:trial=4"]
     (error,) = output.errors
     advice = "named in steps()", "name it in steps()", "as they are at job.step", "before the loop"
     assert error.startswith(("StateError", "InputError")) and any(it in error for it in advice)

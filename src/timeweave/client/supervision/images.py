@@ -20,6 +20,7 @@ class Entry(NamedTuple):
     name: str
     pieces: list[np.ndarray]  # of bytes; an entry that has been read has one
     is_checked: bool = True
+    is_plain: bool = False  # a dict or a list, in which a program may record anything
 
 
 class SharedSection:
@@ -37,7 +38,7 @@ class SharedSection:
         return self._memory[:size_bytes]
 
     def write(self, entries: Sequence[Entry]) -> None:
-        listed = [(it.name, sum(map(len, it.pieces)), it.is_checked) for it in entries]
+        listed = [(it.name, sum(map(len, it.pieces)), *it[2:]) for it in entries]
         text = np.frombuffer(pickle.dumps(listed), np.uint8)
         body = [text, *(piece for it in entries for piece in it.pieces)]
         head = np.array([HEAD_BYTES + sum(map(len, body)), len(text)], np.int64)
@@ -51,8 +52,8 @@ class SharedSection:
         """Their pieces are views of the shared memory."""
         data = self.whole()
         start = HEAD_BYTES + int(data[:HEAD_BYTES].view(np.int64)[1])
-        for name, length, is_checked in pickle.loads(data[HEAD_BYTES:start].tobytes()):
-            yield Entry(name, [data[start : start + length]], is_checked)
+        for name, length, *kind in pickle.loads(data[HEAD_BYTES:start].tobytes()):
+            yield Entry(name, [data[start : start + length]], *kind)
             start += length
 
     def free(self) -> None:

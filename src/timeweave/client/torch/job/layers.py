@@ -6,20 +6,26 @@ attributes that are numbers, strings or tensors. Nothing deeper is looked for.
 
 from __future__ import annotations
 
+from numbers import Number
 from typing import Any
 
+import numpy as np
 from torch import Tensor, nn, strided
 
 from timeweave.client.torch.job.values import fill
 
-PLAIN = bool, int, float, str, type(None), Tensor
+PLAIN = Number, np.generic, str, type(None), Tensor
 MISSING = object()
 
 
 class Layers:
     """Make it before the first step or load, since it notes what the program has built."""
 
-    def __init__(self, modules: list[nn.Module]) -> None:
+    def __init__(self, modules: list[nn.Module], tensors: list[Tensor]) -> None:
+        """`tensors` are named outside any module, and count as one more layer's parameters."""
+        holder = nn.Module()
+        holder._parameters.update({str(n): it for n, it in enumerate(tensors)})
+        modules = [*modules, holder]
         inner = {id(child) for it in modules for child in it.children()}
         self._roots = [it for it in modules if id(it) not in inner]
         self._built = {id(layer): (layer, _slots(layer)) for layer in self.all()}
@@ -37,7 +43,7 @@ class Layers:
         for layer in self.all():
             tensors = {k: it for k, it in sorted(_slots(layer).items()) if isinstance(it, Tensor)}
             own = [(name, it) for name, it in layer._parameters.items() if it is not None]
-            found.append((tensors, {name: (it.requires_grad, it.grad) for name, it in own}))
+            found.append((tensors, {name: (it.requires_grad, *_gradients(it)) for name, it in own}))
         return found
 
     def read_changes(self) -> list[Any]:
@@ -66,7 +72,7 @@ class Layers:
                     setattr(layer, name, value)
                 else:
                     fill(getattr(layer, name), value)
-            for name, (requires_grad, gradient) in parameters.items():
+            for name, (requires_grad, gradient, main) in parameters.items():
                 if name not in layer._parameters:
                     raise ValueError(f"a {type(layer).__name__} has no parameter {name!r}")
                 parameter = layer._parameters[name].requires_grad_(requires_grad)
@@ -74,6 +80,13 @@ class Layers:
                     parameter.grad = gradient
                 else:
                     fill(parameter.grad, gradient)
+                if main is not None:
+                    fill(parameter.main_grad, main)
+
+
+def _gradients(parameter: Tensor) -> tuple[Tensor | None, Tensor | None]:
+    """Megatron-core keeps them in the second."""
+    return parameter.grad, getattr(parameter, "main_grad", None)
 
 
 def address_of(tensor: Tensor) -> int:
@@ -90,4 +103,4 @@ def _slots(layer: nn.Module) -> dict[str, Any]:
 def _is_same(value: Any, built: Any) -> bool:
     if isinstance(value, Tensor):
         return value is built
-    return type(value) is type(built) and bool(value == built)
+    return type(value) is type(built) and (value is built or bool(value == built))

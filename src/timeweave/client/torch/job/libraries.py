@@ -118,6 +118,55 @@ def _move_into_buckets(ddp: DistributedDataParallel, parameters: list[nn.Paramet
     reducer._reset_state()  # so that it still learns the best order from the first pass
 
 
+def let_static_graphs_begin_unsynced(layers: Iterable[nn.Module]) -> None:
+    """A new DDP learns a static graph from its first pass, and asserts that the pass is synced.
+
+    A resume may begin with any pass. So such a pass is synced, and its reduction is then undone.
+    """
+    for it in layers:
+        is_static = isinstance(it, DistributedDataParallel) and it.static_graph
+        if is_static and not it._static_graph_delay_allreduce_enqueued:
+            _FirstPass(it)
+
+
+class _FirstPass:
+    """Its hooks remove themselves."""
+
+    def __init__(self, ddp: DistributedDataParallel) -> None:
+        self._own: dict[nn.Parameter, torch.Tensor] = {}  # gradients, before their reduction
+        self._hooks = [ddp.register_forward_pre_hook(self._before)]
+
+    @torch.compiler.disable
+    def _before(self, ddp: DistributedDataParallel, *_: object) -> None:
+        if torch.is_grad_enabled():
+            self._remove_hooks()
+            if not ddp.require_backward_grad_sync:
+                ddp.require_backward_grad_sync = True
+                self._hooks = [ddp.register_forward_hook(self._after)]
+
+    @torch.compiler.disable
+    def _after(self, ddp: DistributedDataParallel, *_: object) -> None:
+        ddp.require_backward_grad_sync = ddp.require_forward_param_sync = False
+        self._remove_hooks()
+        trained = (it for it in ddp.parameters() if it.requires_grad)
+        self._hooks = [it.register_post_accumulate_grad_hook(self._keep) for it in trained]
+
+    def _keep(self, parameter: nn.Parameter) -> None:
+        if not self._own:  # it runs after DDP's reduction, which has been queued already
+            torch.autograd.Variable._execution_engine.queue_callback(self._put_back)
+        self._own[parameter] = parameter.grad.clone()
+
+    def _put_back(self) -> None:
+        self._remove_hooks()
+        while self._own:
+            parameter, gradient = self._own.popitem()
+            parameter.grad.copy_(gradient)
+
+    def _remove_hooks(self) -> None:
+        while self._hooks:
+            self._hooks.pop().remove()
+
+
 class Reductions:
     """Tells whether these modules are midway through a reduction that spans several passes.
 

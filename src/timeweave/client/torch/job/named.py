@@ -21,13 +21,15 @@ from timeweave.client.torch.job import libraries, values
 from timeweave.client.torch.job.layers import Layers, address_of
 from timeweave.client.torch.job.pickling import from_bytes, to_pieces
 from timeweave.client.torch.job.unnamed import Found, Unnamed, alive, find_objects
+from timeweave.client.torch.job.variables import is_variable
 from timeweave.errors import CollectiveError, InputError, StateError
 
 # The entries that every image has. A named thing's entry is its name in quotes.
 TENSORS, CHANGES = "the modules' buffers or gradients", "the modules' attributes"
 GENERATORS, PROGRESS = "the global generators", "the Job's progress"
 TRAINED, CHANGED = "an unnamed optimizer or trained weight", "the weights of an unnamed module"
-OWN_ENTRIES = {TENSORS, CHANGES, GENERATORS, PROGRESS, TRAINED, CHANGED}
+HELD = "a named object's generator"
+OWN_ENTRIES = {TENSORS, CHANGES, GENERATORS, PROGRESS, TRAINED, HELD}
 UNFIT = (
     "{what}, as saved at step {step}, does not fit what the program has built: {error}. If the "
     "loop changes layers or parameter groups, build them as they are at job.step"
@@ -50,20 +52,55 @@ class NamedState:
         size: int,
     ) -> None:
         self.shards, self._sections = _divide(replicated, sharded, shard_of, size)
-        self._named, self._unchecked = {**(replicated or {}), **(sharded or {})}, set(unchecked)
-        if unknown := self._unchecked - self._named.keys():
-            raise InputError(f"unchecked lists {min(unknown)!r}, which the state does not have")
+        self._named, self.unchecked = {**(replicated or {}), **(sharded or {})}, set(unchecked)
+        if unknown := [it for it in self.unchecked - self._named.keys() if not is_variable(it)]:
+            raise InputError(
+                f"unchecked lists {min(unknown)!r}, which is neither in the state nor a variable"
+            )
         found = older + find_objects()
         self._optimizers = [it for it in alive(found) if isinstance(it, Optimizer)]
-        reached = self._reach()
+        self._reached = reached = self._reach()
         modules = [it for it in reached.values() if isinstance(it, nn.Module)]
-        self._layers = Layers(libraries.with_their_ddps(modules, alive(found)))
+        self._layers = Layers(
+            libraries.with_their_ddps(modules, alive(found)), self._own_tensors(modules)
+        )
         self._views = libraries.BucketViews(self._layers.all())
         self._unnamed = Unnamed(found, reached, self._reach, self._layers)
         self._unnamed.refuse_stepped()
         self._reductions = libraries.Reductions(self._layers.all())
         with _naming(TENSORS):
             to_pieces(self._layers.read_tensors())
+
+    def things(self) -> list[Any]:
+        """The objects that are named, and those whose `state_dict`s they include."""
+        return [*self._named.values(), *self._reached.values()]
+
+    def _own_tensors(self, modules: list[nn.Module]) -> list[Tensor]:
+        """Those in the state that belong to no module, and can have a gradient.
+
+        Each is named by itself, or is one that a `state_dict` gives as it is and that is trained.
+        """
+        inside = {id(it) for module in modules for it in module.parameters()}
+        groups = (group for it in self._optimizers for group in vars(it).get("param_groups", ()))
+        trained, found = {id(it) for group in groups for it in group["params"]}, {}
+
+        def note(tensor: Tensor) -> None:
+            if id(tensor) in trained and isinstance(tensor, nn.Parameter):
+                found[id(tensor)] = tensor
+
+        with self._seeming_started():
+            for it in (self._named[name] for name in sorted(self._named)):
+                if isinstance(it, Tensor) and it.is_leaf:
+                    found[id(it)] = it
+                elif not isinstance(it, nn.Module | Optimizer):
+                    to_pieces(values.read(it), note)
+        return [it for key, it in found.items() if key not in inside]
+
+    def _generators(self) -> list[Any]:
+        """Those of the named objects."""
+        return [
+            it for name in sorted(self._named) for it in values.generators_of(self._named[name])
+        ]
 
     def _reach(self) -> dict[int, Any]:
         """By id, each object whose `state_dict` is part of the state."""
@@ -95,10 +132,8 @@ class NamedState:
         """Of unnamed modules, since the last call."""
         return self._unnamed.digest_changed()
 
-    def save(
-        self, images: list[Image], progress: object, generators: list[Any], changed: list[int]
-    ) -> None:
-        """Writes the same to each. Raises StateError if an unnamed optimizer has state by now."""
+    def save(self, image: Image, progress: object, generators: list[Any]) -> None:
+        """Raises StateError if an unnamed optimizer has state by now."""
         self._unnamed.refuse_stepped()
         buffers: dict[str, list[Tensor]] = {name: [] for name in sorted(self._named)}
         addresses = self._layers.buffer_addresses()
@@ -112,14 +147,13 @@ class NamedState:
                 sections[-1] += [
                     Entry(TENSORS, to_pieces((buffers, self._layers.read_tensors()))),
                     Entry(CHANGES, to_pieces(changes), is_checked=False),
-                    Entry(GENERATORS, to_pieces(generators)),
+                    Entry(GENERATORS, to_pieces(generators), is_checked=False),
+                    Entry(HELD, to_pieces([*map(values.read, self._generators())]), False),
                     Entry(TRAINED, to_pieces(self._unnamed.digest_trained())),
-                    Entry(CHANGED, to_pieces(changed)),
                     Entry(PROGRESS, to_pieces(progress), is_checked=False),
                 ]
-        for image in images:
-            for section, entries in zip(image, sections, strict=True):
-                section.write(entries)
+        for section, entries in zip(image, sections, strict=True):
+            section.write(entries)
 
     def _entry(self, name: str, addresses: set[int], buffers: list[Tensor]) -> Entry:
         """A module's buffers may differ between its replicas, so they are moved to `buffers`."""
@@ -132,7 +166,8 @@ class NamedState:
 
         with _naming(repr(name)):
             pieces = to_pieces(values.read(self._named[name]), set_aside)
-        return Entry(repr(name), pieces, name not in self._unchecked)
+        is_plain = isinstance(self._named[name], dict | list)
+        return Entry(repr(name), pieces, name not in self.unchecked, is_plain)
 
     @staticmethod
     def read_progress(image: Image) -> Any:
@@ -153,6 +188,10 @@ class NamedState:
             with _fitting(repr(name), step), self._seeming_started():
                 values.load(it, from_bytes(saved[repr(name)], buffers[name]))
                 values.read(it)  # at which torchdata's loader draws a seed for its new iterator
+        with _fitting(HELD, step):  # last, since a load may draw from them
+            for it, value in zip(self._generators(), from_bytes(saved[HELD]), strict=True):
+                values.load(it, value)
+        libraries.let_static_graphs_begin_unsynced(self._layers.all())
         return from_bytes(saved[GENERATORS])
 
     def undoing_shape_passes(self) -> AbstractContextManager[None]:

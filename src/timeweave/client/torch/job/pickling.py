@@ -18,6 +18,7 @@ from torch.distributed.device_mesh import DeviceMesh
 from torch.distributed.tensor import DTensor
 
 from timeweave.client.torch.backend.tensors import memory_of
+from timeweave.client.torch.ordering.order import open_calls, wait_until_written
 from timeweave.errors import InputError
 
 WORD_BYTES = 8
@@ -35,7 +36,7 @@ def to_pieces(value: Any, set_aside: SetAside = lambda _: None) -> list[np.ndarr
     """
     text, buffers = io.BytesIO(), list[pickle.PickleBuffer]()
     pickler = _Pickler(text, protocol=5, buffer_callback=buffers.append)
-    pickler.set_aside = set_aside
+    pickler.set_aside, pickler.may_be_written = set_aside, bool(open_calls())
     pickler.fast = True  # so that it does not matter which objects are shared
     pickler.dump(value)
     views = text.getbuffer(), *(buffer.raw() for buffer in buffers)
@@ -62,6 +63,7 @@ class _Unpickler(pickle.Unpickler):
 
 class _Pickler(pickle.Pickler):
     set_aside: SetAside
+    may_be_written: bool  # by a call that is still open
 
     def persistent_id(self, value: Any) -> Any:
         if type(value) in (set, frozenset):  # each process has its own order of strings
@@ -74,6 +76,13 @@ class _Pickler(pickle.Pickler):
                 name = repr((value.mesh_dim_names, (value.mesh - value.mesh.min()).tolist()))
                 _names[id(value)], _meshes[name] = (name, value), _meshes.get(name, value)
             return _mesh, (_names[id(value)][0],)
+        if type(value) is np.ndarray and not value.dtype.hasobject:
+            # numpy's own pickle differs with an array's strides, and with whether it is writable.
+            is_turned = value.flags.f_contiguous and not value.flags.c_contiguous
+            flat = np.ascontiguousarray(value.T if is_turned else value).reshape(-1)
+            raw = flat.view(np.uint8) if flat.itemsize else np.empty(0, np.uint8)
+            buffer = pickle.PickleBuffer((raw if raw.flags.writeable else raw.copy()).data)
+            return _array, (buffer, value.dtype, value.shape, "F" if is_turned else "C")
         if not isinstance(value, Tensor):
             return NotImplemented
         if torch.nn.parameter.is_lazy(value):
@@ -83,6 +92,8 @@ class _Pickler(pickle.Pickler):
             return _dtensor, (value._local_tensor, *where, value.shape, value.stride())
         if hasattr(value, "trigger_wait"):  # the result of a functional collective
             value = value.trigger_wait()
+        if self.may_be_written:
+            wait_until_written(value)
         value = value.detach().resolve_conj().resolve_neg()
         if value.is_quantized:  # whose own pickle holds an address
             if value.qscheme() is torch.per_tensor_affine:
@@ -107,6 +118,10 @@ def _mesh(name: str) -> DeviceMesh:
     if name not in _meshes:
         raise InputError("the state uses a device mesh that it did not use before the loop")
     return _meshes[name]
+
+
+def _array(data: np.ndarray, dtype: np.dtype, shape: tuple[int, ...], order: Any) -> np.ndarray:
+    return np.ndarray(shape, dtype, data, order=order).copy(order)
 
 
 def _tensor(data: np.ndarray, dtype: torch.dtype, shape: torch.Size, order: Any) -> Tensor:

@@ -92,7 +92,7 @@ class Unnamed:
             for optimizer in self._stepped
             for group in _groups(optimizer)
         ]
-        return sorted(map(_digest, [*weights.values(), *settings]))
+        return sorted(map(digest, [*weights.values(), *settings]))
 
     def digest_changed(self) -> list[int]:
         """Of each unnamed model whose weights have changed since the last call.
@@ -104,7 +104,7 @@ class Unnamed:
         inner = {id(child) for it in modules for child in it.children()}
         for root in (it for it in modules if id(it) not in inner):
             if weights := [it for it in root.parameters() if id(it) not in named]:
-                self._digests[id(root)] = _digest(list(map(_digest, weights)))
+                self._digests[id(root)] = digest(list(map(digest, weights)))
         return sorted(it for key, it in self._digests.items() if before.get(key, it) != it)
 
     def _named_ids(self) -> set[int]:
@@ -127,12 +127,12 @@ def _is_covered(it: Any, reached: Reached) -> bool:
     return id(it) in reached or any(isinstance(x, Optimizer) and id(x) in reached for x in inner)
 
 
-def _digest(value: Any) -> int:
+def digest(value: Any) -> int:
     """0 for a tensor that holds no values, such as a lazy one or one that FSDP has freed."""
-    digest = xxh3_64()
+    total = xxh3_64()
     try:
         for piece in to_pieces(value):
-            digest.update(piece.data)
+            total.update(piece.data)
     except (InputError, RuntimeError):
         return 0
-    return digest.intdigest()
+    return total.intdigest()

@@ -13,6 +13,22 @@ from torch.optim import Optimizer
 from timeweave.client.torch.job.libraries import parts_of_optimizer
 from timeweave.errors import InputError
 
+GENERATORS = torch.Generator, np.random.Generator, np.random.RandomState, random.Random
+
+
+def generators_of(it: Any) -> list[Any]:
+    """Those that it is, or that it holds as a loader does. They are loaded after all else."""
+    if isinstance(it, GENERATORS):
+        return [it]
+    batches = _attribute(it, "batch_sampler")
+    holders = it, _attribute(it, "sampler"), batches, _attribute(batches, "sampler")
+    held = (_attribute(each, "generator") for each in holders)
+    return [each for each in held if isinstance(each, GENERATORS)]
+
+
+def _attribute(it: Any, name: str) -> Any:
+    return getattr(it, "__dict__", {}).get(name)
+
 
 def read(it: Any) -> Any:
     """Its state, which may share its memory. Raises InputError if it cannot be named."""
@@ -26,6 +42,8 @@ def read(it: Any) -> Any:
         return it.get_state()
     if isinstance(it, np.random.Generator):
         return it.bit_generator.state
+    if isinstance(it, np.random.RandomState):
+        return it.get_state(legacy=False)
     if isinstance(it, random.Random):
         return it.getstate()
     if isinstance(it, dict | list):
@@ -57,7 +75,7 @@ def load(it: Any, value: Any) -> None:
             raise ValueError(f"the module has no {extra[0]!r}")
     elif hasattr(it, "load_state_dict"):
         it.load_state_dict(value)
-    elif isinstance(it, torch.Generator):
+    elif isinstance(it, torch.Generator | np.random.RandomState):
         it.set_state(value)
     elif isinstance(it, np.random.Generator):
         it.bit_generator.state = value

@@ -1,0 +1,85 @@
+"""What a job does about the results that `check` has compared: it goes on, warns or stops."""
+
+from __future__ import annotations
+
+import logging
+from collections.abc import Sequence
+
+import numpy as np
+
+from timeweave.client.group import Group
+from timeweave.client.supervision import check
+from timeweave.client.supervision.images import Image
+from timeweave.client.supervision.messages import Saved
+from timeweave.client.supervision.sharing import share_text
+from timeweave.errors import StateError
+from timeweave.remote.rendezvous import name_ranks
+
+UNNAMED = (
+    "a resume at step {step} gave another result than the run that it resumed: {entries} differed "
+    "on {ranks}. Something that lasts from step to step is not named in steps(), or is not built "
+    "the same way each time. See docs/pytorch-jobs.md#name-your-state"
+)
+RESTARTED = (
+    "a resume at step {step} may have begun its data again: {iterator} is not named in steps(), "
+    "and the program never reads job.step. The Job cannot tell, since {entries} came out "
+    "differently in each of three tries. Start the data at job.step, and seed all generators"
+)
+UNREPEATABLE = (
+    "a resume at step %d cannot be checked for unnamed state: %s came out differently, which "
+    "chance, the clock or a signal may explain. Seed all generators, and keep the time out of the "
+    "state"
+)
+OTHER_MACHINE = (
+    "a resume at step %d cannot be checked for unnamed state: the processor or the number of "
+    "threads has changed for %s, and with it the last bits"
+)
+NO_TRIAL = "the trial of step %d could not be made, so the job goes on without it: %s"
+
+log = logging.getLogger(__name__)
+
+
+def needs_second_try(original: np.ndarray, result: np.ndarray) -> bool:
+    unexcused = check.differences(original, result) & ~check.excused(original, result)
+    return bool(unexcused.any()) and not check.with_other_arithmetic(original, result)
+
+
+def pronounce(
+    group: Group,
+    step: int,
+    original: np.ndarray,
+    tries: Sequence[np.ndarray],
+    image: Image,
+    report: Saved,
+) -> None:
+    """Raises StateError if the job must stop. All ranks call it. `report` is the last try's."""
+
+    def name(flags: np.ndarray) -> str:
+        """A rank knows only its own variables, so the first one that has a flag speaks."""
+        names = check.name_entries(flags.max(axis=0), image, report)
+        return share_text(group, names, flags.max(axis=1))
+
+    unnamed, unrepeatable = check.judge(original, *tries)
+    if not (unnamed.any() or unrepeatable.any()):
+        return
+    if others := check.with_other_arithmetic(original, tries[-1]):
+        if group.rank == 0:
+            log.warning(OTHER_MACHINE, step, name_ranks(others))
+        return
+    if unnamed.any():
+        ranks = name_ranks(np.flatnonzero(unnamed.any(axis=1)).tolist())
+        raise StateError(UNNAMED.format(step=step, entries=name(unnamed), ranks=ranks))
+    entries, restarted = name(unrepeatable), tries[-1][:, check.RESTARTED]
+    if unrepeatable[:, check.FIRM].any() and restarted.any():
+        iterator = share_text(group, report.restarted, restarted)
+        raise StateError(RESTARTED.format(step=step, iterator=iterator, entries=entries))
+    if group.rank == 0:
+        log.warning(UNREPEATABLE, step, entries)
+
+
+def give_up_trial(group: Group, step: int, why: str, is_fatal: bool) -> None:
+    """The real worker is good, so only a fault that a real resume would meet too stops the job."""
+    if is_fatal:
+        raise StateError(why)
+    if group.rank == 0:
+        log.warning(NO_TRIAL, step, why)

@@ -1,0 +1,209 @@
+"""Which names a piece of Python code reads before it writes them, as its bytecode shows.
+
+A name is that of a variable, or a dot and that of an attribute or a constant key. A `for` loop is
+taken to make at least one turn, and exceptions are ignored.
+"""
+
+from __future__ import annotations
+
+import dis
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field, fields
+from functools import cache
+from types import CodeType
+
+CLOCKS = frozenset(
+    f"{dot}{name}{unit}"
+    for name in ("time", "monotonic", "perf_counter", "process_time", "strftime", "now", "ctime")
+    for dot in ("", ".")
+    for unit in ("", "_ns")
+)
+GROWING = frozenset({".append", ".extend", ".appendleft", ".add_", ".sub_", ".mul_", ".lerp_"})
+RESETTING = frozenset({".clear", ".zero_", ".fill_", ".copy_"})
+ORDERS = "<", "<=", ">", ">="
+NO_NEXT = "RETURN_", "RAISE_", "RERAISE", "JUMP_FORWARD", "JUMP_BACKWARD"
+ENDS_STATEMENT = (*NO_NEXT, "POP_TOP", "POP_JUMP", "JUMP", "FOR_ITER", "STORE_")
+SCOPES = "_FAST", "_NAME", "_GLOBAL", "_DEREF"
+
+
+@dataclass
+class Uses:
+    loaded: set[str] = field(default_factory=set)
+    exposed: set[str] = field(default_factory=set)  # on some way, it is loaded before it is stored
+    carried: set[str] = field(default_factory=set)  # that load adds to it, or ranks a value by it
+    # A worker may catch up on these by itself: a flag that is compared with the step's number, or
+    # a list of what has been done. So may it on one that every turn of the loop stores.
+    derived: set[str] = field(default_factory=set)
+    timed: set[str] = field(default_factory=set)  # it is stored from a clock
+
+    def add(self, other: Uses, but: Iterable[str] = ()) -> None:
+        for it in fields(self):
+            getattr(self, it.name).update(getattr(other, it.name).difference(but))
+
+
+def of_loop(code: CodeType, offset: int) -> Uses:
+    """Of one turn of the loop in which a frame stands. Empty if it stands in none."""
+    flow = _Flow(code)
+    head = bisect_right(flow.offsets, offset) - 1
+    uses = flow.uses(flow.after(head), flow.reaching(head), head)
+    for inner in _inner(code):  # which only its comprehensions can be, unless they have a name
+        if inner.co_name.endswith(("comp>", "<genexpr>")) and flow.makes(inner, head):
+            uses.add(of_function(inner))
+    return uses
+
+
+@cache
+def of_function(code: CodeType) -> Uses:
+    """Without its own local variables."""
+    flow, uses = _Flow(code), Uses()
+    own = code.co_varnames + code.co_cellvars
+    uses.add(flow.uses([0], set(range(len(flow.steps)))), but=own)
+    for inner in _inner(code):
+        uses.add(of_function(inner), but=own)
+    return uses
+
+
+def names_in(code: CodeType) -> set[str]:
+    """All variables and attributes that it or the code inside it mentions."""
+    own = code.co_names + code.co_varnames + code.co_cellvars + code.co_freevars
+    return set(own).union(*map(names_in, _inner(code)))
+
+
+def _inner(code: CodeType) -> list[CodeType]:
+    return [it for it in code.co_consts if isinstance(it, CodeType)]
+
+
+class _Flow:
+    def __init__(self, code: CodeType) -> None:
+        self.steps = [it for it in dis.get_instructions(code) if it.opname != "EXTENDED_ARG"]
+        self.offsets = [it.offset for it in self.steps]
+        self._events = [list(self._read_events(at)) for at in range(len(self.steps))]
+
+    def after(self, at: int) -> list[int]:
+        step, found = self.steps[at], []
+        if step.opcode in dis.hasjrel:
+            found.append(bisect_left(self.offsets, step.argval))
+        if not step.opname.startswith(NO_NEXT) and at + 1 < len(self.steps):
+            found.append(at + 1 + (self._kind(at + 1) == "FOR_ITER"))  # straight into its body
+        return found
+
+    def reaching(self, head: int) -> set[int]:
+        """The instructions from which that one can be reached."""
+        before: dict[int, list[int]] = {}
+        for at in range(len(self.steps)):
+            for later in self.after(at):
+                before.setdefault(later, []).append(at)
+        found, todo = set[int](), list(before.get(head, ()))
+        while todo:
+            if (at := todo.pop()) not in found:
+                found.add(at)
+                todo += before.get(at, ())
+        return found
+
+    def makes(self, inner: CodeType, head: int) -> bool:
+        """Whether the loop at `head` makes a function of that code."""
+        ways = self._stored_before(self.after(head), self.reaching(head), head)
+        return any(self.steps[at].argval is inner for at in ways)
+
+    def uses(self, starts: list[int], inside: set[int], head: int | None = None) -> Uses:
+        uses, stored = Uses(), self._stored_before(starts, inside, head)
+        # The loop's own variable, and what a trainer's functions usually call the step's number.
+        counters = {"step", ".number", *(() if head is None else self._names(head + 1, True))}
+        for at, names in stored.items():
+            for name in self._names(at, is_store=False):
+                uses.loaded.add(name)
+                if name in CLOCKS:
+                    uses.timed.update(self._names(self._end_of_statement(at), is_store=True))
+                if name not in names:
+                    uses.exposed.add(name)
+                    self._classify(at, name, counters, uses)
+        if head in stored:
+            uses.derived |= stored[head] - uses.exposed
+        return uses
+
+    def _stored_before(
+        self, starts: list[int], inside: set[int], head: int | None
+    ) -> dict[int, frozenset[str]]:
+        """For each instruction that is reached, the names that every way to it has stored."""
+        stored: dict[int, frozenset[str]] = {}
+        todo = [(at, frozenset[str]()) for at in starts]
+        while todo:
+            at, names = todo.pop()
+            if at in inside and (at not in stored or not stored[at] <= names):
+                stored[at] = names = names & stored.get(at, names)
+                names = names.union(self._names(at, is_store=True))
+                todo += [(later, names) for later in self.after(at) if at != head]
+        return stored
+
+    def _classify(self, at: int, name: str, counters: set[str], uses: Uses) -> None:
+        end = self._end_of_statement(at)
+        is_indexed = (self._kind(end - 1), self._kind(end)) == ("SWAP", "STORE_SUBSCR")
+        if is_indexed and not self._names(end, is_store=True):  # as in `counts[key] += 1`
+            is_indexed = self._span(at)[0] == self._span(end)[0]
+        else:
+            is_indexed = False
+        is_grown = GROWING.intersection(self._names(at + 1, is_store=False))
+        if is_indexed or is_grown or name in self._names(end, is_store=True):
+            uses.carried.add(name)
+        for test in (it for it in range(at + 1, end) if self._holds(it, at)):
+            if self._kind(test) == "CONTAINS_OP":
+                uses.derived.add(name)
+            elif self._kind(test) == "COMPARE_OP" and self.steps[test].argval in ORDERS:
+                parts = (it for it in range(max(test - 32, 0), test) if self._holds(test, it))
+                by_step = any(counters.intersection(self._names(it, False)) for it in parts)
+                (uses.derived if by_step else uses.carried).add(name)
+
+    def _end_of_statement(self, at: int) -> int:
+        later = range(at + 1, len(self.steps))
+        return next((it for it in later if self._kind(it).startswith(ENDS_STATEMENT)), at)
+
+    def _holds(self, outer: int, inner: int) -> bool:
+        """Whether the source text of one instruction includes that of the other."""
+        (low, high), (start, end) = self._span(outer), self._span(inner)
+        return low <= start and end <= high
+
+    def _span(self, at: int) -> tuple[tuple[int, int], tuple[int, int]]:
+        first, last, start, end = (it or 0 for it in self.steps[at].positions or [0] * 4)
+        return (first, start), (last, end)
+
+    def _kind(self, at: int) -> str:
+        return self.steps[at].opname if 0 <= at < len(self.steps) else ""
+
+    def _names(self, at: int, is_store: bool) -> list[str]:
+        events = self._events[at] if at < len(self._events) else ()
+        return [name for name, stores in events if stores == is_store]
+
+    def _read_events(self, at: int) -> Iterator[tuple[str, bool]]:
+        """The names that one instruction uses, each with whether it stores it."""
+        kind, value = self._kind(at), self.steps[at].argval
+        is_reset = self._kind(at + 1).endswith(("_METHOD", "_ATTR")) and (
+            f".{self.steps[at + 1].argval}" in RESETTING
+        )
+        if not kind.startswith(("LOAD_", "STORE_")) or kind.endswith("_AND_CLEAR"):
+            return
+        if any(it in kind for it in SCOPES):  # from Python 3.13, one may use two variables
+            names = value if type(value) is tuple else (value,)
+            verbs = [word for word in kind.split("_") if word in ("LOAD", "STORE")]
+            for place, (name, verb) in enumerate(zip(names, verbs, strict=False), 1):
+                yield name, verb == "STORE" or (is_reset and place == len(names))
+        elif kind.endswith(("_METHOD", "_ATTR")):
+            yield f".{value}", kind.startswith("STORE") or is_reset
+        elif kind == "LOAD_CONST" and type(value) is str:
+            following = self.steps[at + 1]
+            if (
+                following.opname in ("BINARY_SUBSCR", "COPY")
+                or following.argrepr == "[]"
+                or self.steps[at - 1].argval == "get"
+            ):
+                yield f".{value}", False
+        elif kind == "STORE_SUBSCR":
+            # In `it["key"] += 1` the key comes first, and then both are copied.
+            keys = [at - 1] if self._kind(at - 1) != "SWAP" else self._keys_before(at)
+            for key in (self.steps[it] for it in keys if self._kind(it) == "LOAD_CONST"):
+                if type(key.argval) is str:
+                    yield f".{key.argval}", True
+
+    def _keys_before(self, at: int) -> list[int]:
+        copies = (it for it in range(at, 0, -1) if self._kind(it) == self._kind(it + 1) == "COPY")
+        return [next(copies, 0) - 1]
