@@ -169,6 +169,23 @@ def test_each_of_two_lost_hosts_gets_the_spare_of_its_size():
         assert launch.one_state()["sums"] == [6] * 20
 
 
+def test_a_drained_host_that_no_spare_fits_holds_up_no_other_move():
+    with staged(4) as stage:
+        launch = Launch(stage, size=5, steps=40, spares=1)
+        for host, ranks in enumerate([(0, 1), 2, 3, 4]):
+            launch.start(ranks, host=f"h{host}")
+        stage.kernel.run(3)
+        stage.cluster.drained.update(["h0", "h2"])
+        assert launch.one_state(0, 2, 4)["sums"] == [4] * 40
+
+
+def test_a_move_counts_on_no_spare_that_no_schedule_can_reach():
+    with sharded(spares=2) as job:
+        rendezvous = job.cluster.term.rendezvous
+        rendezvous._are_joined = lambda _, *hosts: "h4" not in hosts
+        assert rendezvous.room_of(job.ranks[0].group._request.group) == {"h5": 1}
+
+
 def test_the_ranks_of_a_launch_that_reuses_a_finished_ones_id_do_not_exit_with_0():
     with staged(3) as stage:
         Launch(stage, spares=1, steps=2).start().results()
