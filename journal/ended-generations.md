@@ -20,6 +20,9 @@ Restarted controllers can now be shut out of a generation that has a quorum but 
 
 **Cost.** If a majority has crashed or restarted, the rest wait for all, as the manual has always said. Before, they sometimes went on by luck. A restarted controller must reach a majority itself, and not just one sponsor.
 
+The tester's script for three controllers then ended in a refusal: the paused founder's disk and the good one held rival eras, and the third was empty.
+So a founding now overrules each era that was promised and is not in the chosen history. Such an era cannot have acknowledged anything.
+
 ## Reads
 
 Every read, and every commit that changes nothing, now needs a majority to say that it still votes in the generation. Each peer has one question at a time, which serves all the reads that began before it.

@@ -12,6 +12,7 @@ from timeweave.control.storage.lineage import (
     eras_of,
     in_force,
     pending_restore,
+    with_abandoned,
 )
 from timeweave.control.storage.replicated import recovery
 from timeweave.control.storage.replicated.peers import GENERATION_SHIFT, Phase, Report
@@ -59,6 +60,14 @@ def test_another_clusters_disk_does_not_descend_from_this_ones_earlier_release()
 
 def test_a_clone_that_went_its_own_way_is_outvoted():
     assert choice(after(MONDAY, 99), later(MONDAY, 12), later(MONDAY, 11)) == 1
+
+
+def test_a_founder_that_the_others_gave_up_is_no_rival_of_theirs():
+    alone = after(MONDAY, 20)
+    others = [replace(MONDAY, promise=alone.position.lineage)] * 2
+    since = replace(after(MONDAY, 30), overruled=with_abandoned(others[0], others))
+    assert choice(alone, since, EMPTY) == 1
+    assert not with_abandoned(alone, [alone, *others])
 
 
 def pending(backup, checksum=b"backup"):
@@ -195,7 +204,8 @@ def test_no_minority_of_disks_from_any_past_takes_back_a_commit(seed, count):
             disks[rng.randrange(count)], acknowledged = backup, Position()
             if backup.promise:
                 disks = [replace(disk, promise=()) for disk in disks]
-        source = disks[choice(*disks)].position
+        overruled = with_abandoned(chosen := disks[choice(*disks)], disks)
+        source = chosen.position
         assert acknowledged.leads_to(source)
 
         lineage = source.continued("ours")
@@ -204,7 +214,7 @@ def test_no_minority_of_disks_from_any_past_takes_back_a_commit(seed, count):
         joined = rng.sample(range(count), rng.randrange(count + 1))  # until the power fails
         revisions = {index: (number << 20) + rng.randrange(3) for index in joined}
         for index, revision in revisions.items():
-            disks[index] = Copy(Position(lineage, revision))
+            disks[index] = Copy(Position(lineage, revision), overruled=overruled)
         if len(joined) >= majority:
             acknowledged = Position(lineage, sorted(revisions.values())[-majority])
             bad -= set(joined)

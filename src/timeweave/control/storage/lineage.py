@@ -170,6 +170,16 @@ def eras_of(copies: Iterable[Copy]) -> tuple[str, ...]:
     return tuple(dict.fromkeys(latest_first))[:KEPT_OVERRULED][::-1]
 
 
+def with_abandoned(chosen: Copy, copies: Iterable[Copy]) -> tuple[str, ...]:
+    """The chosen copy's overruled eras, and those that were promised but are not in its history.
+
+    Such an era has acknowledged nothing, but its founder's disk may have it, and look like a rival.
+    """
+    promised = (copy.promise[-1].token for copy in copies if copy.promise)
+    abandoned = (token for token in promised if not chosen.position.includes(token, 0))
+    return tuple(dict.fromkeys((*chosen.overruled, *abandoned)))[-KEPT_OVERRULED:]
+
+
 def _without_overruled(copies: Mapping[int, Copy], cluster: str) -> dict[int, Copy]:
     overruled = {token for copy in _own(copies, cluster).values() for token in copy.overruled}
     promises = {i: it.promise * (it.view.token not in overruled) for i, it in copies.items()}

@@ -105,7 +105,7 @@ class Order(msgspec.Struct, frozen=True):
     position: Position | None = None  # of that copy
     # That copy may be an old one. Earlier releases know this by its other name.
     begins_epoch: bool = msgspec.field(default=False, name="is_restore")
-    overruled: tuple[str, ...] = ()  # if that copy is a backup: see `lineage`
+    overruled: tuple[str, ...] = ()  # the eras whose copies count as empty: see `lineage`
     is_partial: bool = False  # for release 0.7: some were not halted, and may be running
     left_out: tuple[int, ...] = ()  # the controllers whose disks were not seen
 

@@ -22,7 +22,14 @@ import ssl
 import time
 from collections.abc import Collection, Sequence
 
-from timeweave.control.storage.lineage import Copy, Position, eras_of, in_force, pending_restore
+from timeweave.control.storage.lineage import (
+    Copy,
+    Position,
+    eras_of,
+    in_force,
+    pending_restore,
+    with_abandoned,
+)
 from timeweave.control.storage.replicated.credentials import Credentials
 from timeweave.control.storage.replicated.peers import (
     Order,
@@ -132,7 +139,9 @@ async def recover(
         able = [peer for peer in peers if copies[peer.index].position == position]
     else:
         is_restore = pending_restore(copies, cluster) is not None
-        overruled = eras_of(copies.values()) if is_restore else ()
+        overruled = with_abandoned(copies[source], copies.values())
+        if is_restore:
+            overruled = eras_of(copies.values())
         behind = {
             i for i, it in copies.items() if it.position.revision and it.position.leads_to(position)
         }
