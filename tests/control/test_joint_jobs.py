@@ -138,7 +138,7 @@ def test_a_slow_link_gets_less_of_the_flow(service):
     assert after[link] < 0.4 * before[link]
 
 
-def test_idle_hosts_relay_for_a_flow_until_they_are_drained(tmp_path, monkeypatch):
+def test_idle_hosts_relay_for_a_flow_except_while_they_are_drained(tmp_path, monkeypatch):
     def senders():
         return {
             host for it in versions(service, roots) for host in service.schedule(it).send_source
@@ -155,6 +155,8 @@ def test_idle_hosts_relay_for_a_flow_until_they_are_drained(tmp_path, monkeypatc
         service.command("drain", "h8")
         assert senders() == set(range(10)) - {8}
         assert {service.schedule(it).method for it in versions(service, roots)} == {"joint paths"}
+        service.command("drain", "h8", "--undo")
+        assert senders() == set(range(10))
 
 
 def test_a_group_that_needs_a_relay_is_solved_alone(service):

@@ -69,6 +69,14 @@ def test_a_placement_leaves_out_drained_and_silent_hosts_and_those_of_other_jobs
         assert set(service.hosts) - set(placed) == {service.hosts[8], service.hosts[-1]}
 
 
+def test_so_it_does_a_host_whose_every_cable_is_drained(service):
+    host = service.hosts[0]
+    for leaf in {link.head for link in service.topology.links if link.tail == host}:
+        service.command("drain", f"{host}:{leaf}")
+    assert host not in service.command("place", "--hosts", 14)["hosts"]
+    assert "only 14" in service.command("place", "--hosts", 15, fails=True)
+
+
 @pytest.mark.parametrize("factor", [0.05, 0.0])
 def test_it_avoids_a_rack_whose_uplinks_are_slow_or_dead(service, factor):
     service.report(uplinks(service, 0), factor)

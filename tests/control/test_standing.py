@@ -16,7 +16,7 @@ from timeweave.model.schedule_file import decode_schedule
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.plan.forest import tuning
 from timeweave.remote.admin import GroupRequest, JobInfo
-from timeweave.remote.messages import PlanKey
+from timeweave.remote.messages import LinkReport, PlanKey
 
 SLOWDOWN = 1000
 
@@ -58,6 +58,28 @@ def test_status_and_job_show_print_it_and_it_follows_the_links(service):
         assert line in CliRunner().invoke(main, arguments).stdout
     service.report(range(len(service.topology.rate)), 0.5)
     assert shown(service).links_bound_s == pytest.approx(2 * healthy.links_bound_s)
+
+
+def test_the_direct_schedule_is_no_further_call_of_its_group(service):
+    hosts, call = service.hosts[:4], PlanKey("all-to-all", SIZE)
+    service.root("job", hosts, call, PlanKey("all-to-all", SIZE // 2, True, direct=True)).sync()
+    job = shown(service)
+    assert len(job.plans) == 2
+    assert job.links_bound_s <= 1.002 * next(it.finish_s for it in job.plans if it.size == SIZE)
+
+
+def test_a_job_whose_schedule_crosses_a_dead_link_has_no_such_figures(service):
+    """Its only other way is through a drained host."""
+    links = [Link(host, leaf, 100) for host, leaf in zip("abgg", "LRLR", strict=True)]
+    topology = Topology(
+        tuple(map(Host, "abg")), (*links, Link("L", "R", 50)), tuple(map(Switch, "LR"))
+    )
+    service.call("PUT", "/v1/topology", topology.to_json())
+    service.command("drain", "g")
+    service.submit("job", hosts=("a", "b"), size=SIZE)
+    assert shown(service).links_s
+    service.call("POST", "/v1/links", LinkReport(topology.wiring, {8: 0.0, 9: 0.0}))
+    assert not shown(service).links_s
 
 
 def test_twins_weigh_as_many_as_they_are_whether_submitted_or_running(service, monkeypatch):

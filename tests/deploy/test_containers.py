@@ -1,5 +1,6 @@
 """The commands of the container file and of the Kubernetes manifests work."""
 
+import json
 import os
 import re
 import shutil
@@ -69,3 +70,15 @@ def test_the_manifests_commands_run_a_job(tmp_path):
     command = [*APART, "--net", sys.executable, "-m", "tests.deploy.kubelet", tmp_path]
     output = subprocess.check_output(command, cwd=ROOT, env=os.environ | {"PATH": PATH}, text=True)
     assert output.count("gathered [0 1]") == 2
+
+
+def test_the_manuals_import_for_kubernetes_takes_nodes_in_several_zones(tmp_path):
+    labels = ({"topology.kubernetes.io/zone": zone} for zone in "aab")
+    nodes = [
+        {"kind": "Node", "metadata": {"name": f"n{n}", "labels": it}} for n, it in enumerate(labels)
+    ]
+    (tmp_path / "nodes.json").write_text(json.dumps({"kind": "List", "items": nodes}))
+    manual = (ROOT / "docs/deployment.md").read_text()
+    line = next(it for it in manual.splitlines() if it.startswith("timeweave import nodes.json"))
+    subprocess.run([sys.executable, "-m", *line.split()], cwd=tmp_path, check=True)
+    assert len(json.loads((tmp_path / "topology.json").read_text())["hosts"]) == 3

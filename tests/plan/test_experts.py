@@ -19,6 +19,8 @@ from timeweave.model.workload import Workload
 from timeweave.model.workload_file import load_workload
 from timeweave.plan import api
 from timeweave.plan.experts import likely_cuts
+from timeweave.report.explanation import explain
+from timeweave.report.page import render_page
 from timeweave.verify import verify
 from timeweave.verify.experts import token_bound
 
@@ -176,3 +178,10 @@ def test_explain_compares_the_ways_of_copying():
     assert found["domains"] == [[f"r{rack}s{i}" for i in range(8)] for rack in range(2)]
     ours, by_host, by_rank = found["times_s"].values()
     assert found["token_bound_s"] <= 1.01 * ours < 0.7 * by_host < 0.7 * by_rank
+
+
+def test_the_page_of_a_dispatch_shows_what_copying_inside_racks_gains():
+    explanation = explain(*api.plan(dispatch(racks(3, 4, 100))))
+    assert "one copy a host" in render_page(explanation)
+    gain = explanation.copies.times_s["one copy a host"] / explanation.copies.times_s["this rule"]
+    assert gain > 1.2 and f"{gain:.2f} times as long" in " ".join(explanation.summary())

@@ -2,13 +2,16 @@
 
 import json
 from dataclasses import replace
+from itertools import combinations
 
 import numpy as np
 import pytest
 
 from benchmarks import clusters, fabrics
 from tests.graphs import COLLECTIVES, KINDS, random_workload
+from tests.open_bugs import still_open
 from tests.plan.test_joint import call
+from tests.simulation.job import require
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload_file import load_calls
 from timeweave.plan.forest.groups import GroupCall, plan_groups
@@ -148,3 +151,18 @@ def test_hosts_with_tiny_buffers_are_no_guests(collective):
     topology = clusters.with_small_buffers(bridged(), 100)
     schedules, _ = over_the_bridges(collective, topology=topology)
     assert all(it.send_source.max() < 8 for it in schedules)
+
+
+@still_open("the search settles with half of the bytes on the trunk", "times as busy")
+def test_a_flow_of_many_groups_makes_full_use_of_a_lone_guest():
+    hosts = tuple(Host(f"h{number}") for number in range(11))
+    links = [Link(host.name, f"leaf{n // 5}", 100) for n, host in enumerate(hosts[:10])]
+    links += Link("h10", "leaf0", 100), Link("h10", "leaf1", 100), Link("leaf0", "leaf1", 20)
+    topology = Topology(hosts, tuple(links), (Switch("leaf0"), Switch("leaf1")))
+    crossing = (it for size in (4, 6) for it in combinations(range(10), size))
+    groups = [it for it in crossing if 2 * sum(host < 5 for host in it) == len(it)]
+    works = [call(topology, COLLECTIVES[sum(it) % 3], it, len(it) << 19) for it in groups]
+    calls = [GroupCall(it, 0, np.full(len(it.hosts), 1 << 20)) for it in works]
+    schedules = plan_groups(calls, {}, Options(streamed=True)).schedules.values()
+    *_, port_s, _, trunk_s, _ = sum(each.link_bytes for each in schedules) / topology.rate
+    require(trunk_s < 2 * port_s, f"the trunk is {trunk_s / port_s:.1f} times as busy as the guest")

@@ -1,6 +1,7 @@
 """Real agents and controllers find a sick host, and say what holds a job up."""
 
 import os
+import re
 import time
 
 import numpy as np
@@ -76,3 +77,23 @@ def test_a_job_that_stands_still_for_a_lost_rank_says_so(tmp_path):
         assert 'timeweave_job_waiting_seconds{name="default"}' in metrics(scene)
         now, _, costliest, *_ = command(scene.bed, "why").splitlines()
         assert "It lacks rank 2" in now and "or the job waited for lost ranks (still)" in costliest
+
+
+def goes_on_without_rank_2(rank):
+    def compute(group, state):
+        if (state.step, state.rank) == (3, 2):
+            os._exit(1)
+        rank.put("size", group.size)
+        time.sleep(0.02)
+        group.barrier()
+
+    timeweave.run(timeweave.State({"all": np.zeros(8)}), compute, lambda *_: None)
+
+
+def test_a_job_that_goes_on_without_a_rank_says_so_and_its_metrics_name_its_calls(tmp_path):
+    with star(tmp_path, 3, shaped=False) as scene:
+        scene.launch(goes_on_without_rank_2)
+        eventually(lambda: scene.get("size") == 2, 90)
+        eventually(lambda: "goes on without rank 2" in command(scene.bed, "why"), 30)
+        calls = re.findall(r'job_step_seconds_count\{call="([^"]*)"', metrics(scene))
+        assert "commit" in calls and "the" not in calls

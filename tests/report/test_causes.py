@@ -142,6 +142,14 @@ def test_links_that_carry_the_same_frames_are_named_together(leaves, in_use, twi
     assert twins_of(topology, ["A->S", "T->A", "A0->A", "gone->S"], [claim]) == twins
 
 
+def test_a_link_has_not_healed_just_because_one_later_step_lacks_its_rating():
+    struck = replace(STEP, slow_links={"a": 0.2})
+    latest = replace(STEP, step=2, committed_s=STEP.committed_s + 1, took_s=1.0)
+    slowness, counters = Slowness(), Mock(lost_share=0, stalls=[], slow_steps=[struck, latest])
+    slowness.hear(Mock(counters=counters, now_s=30))
+    assert not slowness.why("job", None)[0].healed
+
+
 def test_a_link_has_healed_once_neither_the_latest_step_nor_the_controllers_rate_it_slow():
     struck = replace(STEP, slow_links={"a": 0.1, "b": 0.5, "c": 0.5})
     latest = replace(STEP, step=2, committed_s=30, took_s=1.0, slow_links={"b": 0.5})

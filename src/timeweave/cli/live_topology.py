@@ -11,6 +11,7 @@ import numpy as np
 from timeweave.cli.service import Service
 from timeweave.model.topology import Topology
 from timeweave.model.topology_file import decode_topology
+from timeweave.model.workload import Workload
 from timeweave.remote.admin import LiveTopology
 
 DEAD_PART = 1e-6  # of its rate, for a link that must keep its place in the list
@@ -31,6 +32,19 @@ def measured(live: LiveTopology) -> Topology:
 def left_for_a_job(live: LiveTopology) -> Topology:
     """Every cable stays, since a workload may name it."""
     return _scaled(live, np.multiply(live.working, live.shares))
+
+
+def still_joined(live: LiveTopology, hosts: list[int]) -> list[int]:
+    """Of each part of the cluster that dead or drained cables have split, its largest piece."""
+    from timeweave.plan.place.search import usable_hosts
+
+    whole, working = (
+        Workload(it, "all-to-all", (), ()) for it in (left_for_a_job(live), measured(live))
+    )
+    largest = {
+        host for part in usable_hosts(whole, hosts) for host in usable_hosts(working, part)[0]
+    }
+    return [host for host in hosts if host in largest]
 
 
 def _scaled(live: LiveTopology, parts: np.ndarray) -> Topology:

@@ -163,7 +163,7 @@ def _ground(
         hosts = find_hosts(topology, free) if free else range(len(topology.hosts))
     spare = [host for host in hosts if topology.names[host] not in closed]
     require(spare or not closed, "no host is free: each is in a job, drained or without an agent")
-    return topology, spare
+    return topology, live_topology.still_joined(live, spare) if state_dir else spare
 
 
 def _job(

@@ -14,6 +14,7 @@ from timeweave.cli.service import Service, on_service
 from timeweave.errors import InputError
 from timeweave.model.documents import write_atomically
 from timeweave.remote.health import JobLosses
+from timeweave.remote.rendezvous import name_ranks
 from timeweave.remote.telemetry import Trace, Wait, Why
 from timeweave.report.health import describe_losses, describe_sick, name_loss
 from timeweave.report.trace import chrome_trace
@@ -49,6 +50,10 @@ def why(service: Service, job: str, step: int | None, since: str) -> None:
         losses = msgspec.convert(answer["job"], JobLosses)
         for entry, lost in zip(answer["job"]["lost"], losses.lost, strict=True):
             entry["words"] = name_loss(lost)
+        if losses.missing and not any(wait.step < 0 for wait in waits):
+            lines.append(
+                f"missing now: the job {losses.job!r} goes on without {name_ranks(losses.missing)}"
+            )
         lines += map(describe_sick, losses.sick[:NAMED])
         lines += describe_losses(losses) if step is None else ()
     if "step" in answer:

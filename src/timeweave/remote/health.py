@@ -116,6 +116,7 @@ class JobLosses(msgspec.Struct):
     sick: list[SickHost]  # now
     lost: list[Lost]  # the costliest first
     moves: list[Move]
+    missing: list[int] = []  # the ranks that its running launches go on without
 
 
 SYMPTOMS: dict[Symptom, str] = {

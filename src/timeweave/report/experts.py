@@ -29,9 +29,12 @@ class Copies:
             return ["Each host gets its own copy of a token: no relay would gain enough."]
         some = [f"{len(hosts)} with {hosts[0]}" for hosts in self.domains[:LISTED_DOMAINS]]
         more = ", ..." * (len(self.domains) > LISTED_DOMAINS)
+        own_s, blind_s = self.times_s["this rule"], self.times_s["one copy a host"]
+        gain = f"Without them, a skewed step would take {blind_s / (own_s or 1):.2f} times as long."
         return [
             f"A token enters each of {len(self.domains)} domains once, and is copied there. "
-            f"Their hosts: {', '.join(some)}{more}."
+            f"Their hosts: {', '.join(some)}{more}.",
+            f"The blind senders are given those copies too. {gain}",
         ]
 
     def table(self) -> list[tuple[str, ...]]:

@@ -60,6 +60,9 @@ def _sections(explanation: Explanation) -> list[Markup]:
             charts.timeline_chart(explanation),
         ),
     ]
+    if explanation.copies:
+        note = "The busiest link's time on the best routes, under each rule for copying tokens."
+        sections.insert(0, _section("What copying gains", note, _table(explanation.copies.table())))
     if explanation.measured:
         note = "Each step's time over its own lower bound."
         chart = charts.measured_chart(explanation.measured, explanation.verdict.ratio)

@@ -9,6 +9,7 @@ from math import inf
 import numpy as np
 from msgspec.structs import asdict
 
+from timeweave.control.groups.membership.generations import ranks_of
 from timeweave.control.groups.metrics.slowness import CURRENT_S, LATELY_S
 from timeweave.control.leader import Leader
 from timeweave.control.state.records import Plan
@@ -38,6 +39,11 @@ async def explain(leader: Leader, job: str, step: int | None, since_s: float) ->
     for why, earlier in zip(chain, [*chain[1:], None], strict=True):
         why.earlier = earlier
         _add_circumstances(why, leader)
+    for record in await leader.rendezvous.running_launches():
+        if record.membership.job == job:
+            losses.missing += sorted(
+                {*range(record.launch_size)} - ranks_of(record.membership.members)
+            )
     return asdict(chain[0]) | {"waits": waits, "job": losses}
 
 
@@ -67,7 +73,7 @@ def _add_circumstances(why: Why, leader: Leader) -> None:
 
 
 def healed_links(why: Why, rated_slow: set[str]) -> list[str]:
-    """Those that are slow neither for the controllers nor in the group's latest step on record."""
+    """Those that are slow neither for the controllers nor in the group's latest steps on record."""
     still = rated_slow | why.step.slow_links.keys() - why.healed
     return [name for name in why.slow_links if name not in still]
 

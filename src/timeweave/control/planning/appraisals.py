@@ -61,6 +61,10 @@ class Appraisals:
     def _needs(self, name: str) -> list[tuple[Need, Plan]]:
         job = self._assignments.active.get(name)
         needs = list(job.needs.values()) if job else []
+        served = self._assignments.served.values()
+        beside = (it.needs for it in served if it.job == name and len(it.needs) > 1)
+        direct = {need for its in beside for key, need in its.items() if key.direct}
+        needs = [need for need in needs if need not in direct]  # no further call of its group
         planned = [(need, need.plan) for need in needs if need.plan and need.valid]
         return planned if len(planned) == len(needs) else []
 
@@ -88,7 +92,7 @@ class Appraisals:
         text, links = cluster.text, len(cluster.factors)
         first, places = needs[0].demand, {need.demand.place[1:] for need in needs}
         limited = first if len(places) == 1 else replace(first, avoid_links=(), no_relay=())
-        basis = self._assignments.flow_basis(limited, np.ones(links))
+        basis = self._assignments.flow_basis(needs[0].job, limited, np.ones(links))
         load = sum(loads_of(needs, links).values(), np.zeros(links))
         demands = [limited, *(need.demand for need in needs[1:])]
         copies, calls = [need.copies for need in needs], []

@@ -234,13 +234,17 @@ class Assignments:
 
     def joint_bases(self, needs: list[Need]) -> dict[Need, Basis]:
         """One flow is told which hosts to shun, so all of its calls can have the same factors."""
-        basis = self.flow_basis(needs[0].demand, self.division.job_shares(needs[0].job))
+        job = needs[0].job
+        basis = self.flow_basis(job, needs[0].demand, self.division.job_shares(job))
         return {it: replace(basis, no_relay=self.reaches.of(it.demand).spared) for it in needs}
 
-    def flow_basis(self, demand: Demand, shares: np.ndarray) -> Basis:
-        """For any calls that have this demand's limits, whichever hosts they are on."""
-        cluster = self._cluster
-        hosts = cluster.topology.names[: len(cluster.topology.hosts)]
+    def flow_basis(self, job: str, demand: Demand, shares: np.ndarray) -> Basis:
+        """For any of a job's calls that have this demand's limits.
+
+        A shunned host outside the job has no links in it, so that its return shows as opened links.
+        """
+        cluster, index = self._cluster, self._cluster.topology.index
+        hosts = {host for it in self.active[job].needs for host in it.hosts} & index.keys()
         factors = cluster.factors_for(replace(demand, hosts=tuple(hosts)))
         return Basis(cluster.file, pack_by_link(factors), pack_by_link(shares))
 

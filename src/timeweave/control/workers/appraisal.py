@@ -32,6 +32,8 @@ def appraise(task: tasks.Appraise) -> tasks.Appraisal:
         schedule = decode_schedule(call.previous)
         load += (own := schedule.link_bytes * call.copies)
         certificates.append((own.sum(), prices_of(schedule) * (shared.rate > 0) * 1.0))
+    if load[shared.rate == 0].any():  # its schedules wait for a link, and have no time
+        return tasks.Appraisal(0.0, 0.0)
     busy_s = load / np.where(shared.rate > 0, shared.rate, np.inf)
     calls = (Call(workload_on(shared, call), call.copies) for call in task.calls)
     if not (moving := [it for it in calls if not it.workload.moves_nothing]) or not busy_s.any():

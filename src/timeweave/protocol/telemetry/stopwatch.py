@@ -212,7 +212,8 @@ class Stopwatch:
 
 
 def _kind(title: str) -> str:
-    return title.partition(" ")[0].rstrip(",:")  # without its sizes, which are endless
+    """Without its sizes, which are endless. The package's own are "the commit of ..." and so on."""
+    return title.removeprefix("the ").partition(" ")[0].rstrip(",:")
 
 
 def _excuse_s(late_s: float, arrival: Arrival, usual_away_us: int) -> float:

@@ -100,8 +100,11 @@ class Slowness:
         ]
         whys = list(map(self._explain, chain))
         for why in whys:
-            latest = next(it for it in reversed(known.values()) if it.group_id == why.step.group_id)
-            why.healed = [name for name in why.step.slow_links if name not in latest.slow_links]
+            own = [it for it in known.values() if it.group_id == why.step.group_id]
+            since_s = own[-1].committed_s - CURRENT_S  # a rating can lapse for a step or two
+            still = {name for it in own if it.committed_s > since_s for name in it.slow_links}
+            is_past = why.step.committed_s <= since_s
+            why.healed = [name for name in why.step.slow_links if is_past and name not in still]
         return whys
 
     def latest_job(self, job: str) -> str:
