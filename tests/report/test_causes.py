@@ -11,7 +11,9 @@ from timeweave.control.api.why import _add_wiring, dead_switches, healed_links
 from timeweave.control.groups.metrics.slowness import Slowness
 from timeweave.control.state.twins import twins_of
 from timeweave.model.topology import Host, Link, Switch, Topology
+from timeweave.remote.health import JobLosses, Lost
 from timeweave.remote.telemetry import SlowStep, Why
+from timeweave.report.health import describe_losses
 from timeweave.report.why import causes, describe
 
 STEP = SlowStep("job", "", 1, "", "v", 10, 2.0, 1.0, "h0", 0, 0, 0, "h0", 0, {})
@@ -172,3 +174,14 @@ def test_time_that_was_given_to_a_higher_priority_is_not_put_down_to_the_network
 ):
     found = causes(Why(replace(STEP, yielded_s=yielded_s), 0, {}))
     assert "higher priority" in found[0].words and [it.cost_s for it in found] == costs_s
+
+
+def test_time_that_nothing_explains_is_listed_after_the_causes_that_are_known():
+    """On busy processors, the commits of very short steps can cost more than a late rank."""
+    lost = [
+        Lost("other", 6.0),
+        Lost("late", 5.0, where="h0", rank=0),
+        Lost("planning", 4.0, ago_s=30),
+    ]
+    _, *lines = describe_losses(JobLosses("job", 60, [], lost, []))
+    assert [line.split()[0] for line in lines] == ["5.00", "6.00", "4.00"]

@@ -49,14 +49,14 @@ def name_loss(it: Lost) -> str:
 
 
 def describe_losses(job: JobLosses) -> list[str]:
-    """What is still being lost comes first."""
+    """What is still being lost comes first, and of that, what has a known cause."""
     total_s = sum(it.lost_s for it in job.lost)
     notable = [it for it in job.lost if it.lost_s > NOTABLE_SHARE * total_s][:LISTED]
     lines = [
         f"in the last {job.within_s:,.0f} s, the job {job.job!r} lost "
         + (f"{duration(total_s)}:" if notable else "no time")
     ]
-    for it in sorted(notable, key=lambda it: it.ago_s > NOW_S):
+    for it in sorted(notable, key=lambda it: (it.ago_s > NOW_S, it.cause == "other")):
         when = "still" if it.ago_s <= NOW_S else f"until {it.ago_s:,.0f} s ago"
         lines.append(f"  {duration(it.lost_s):>9}  {name_loss(it)} ({when})")
     return lines + [describe_move(move) for move in job.moves[-LISTED:]]
