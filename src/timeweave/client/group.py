@@ -61,6 +61,7 @@ from timeweave.model.membership import (
 )
 from timeweave.remote.credentials import group_prefix
 from timeweave.remote.rendezvous import (
+    COPIES,
     Answer,
     Join,
     family_of,
@@ -493,7 +494,7 @@ class Group:
         digest = hashlib.sha256(msgspec.json.encode([name, sorted(chosen)])).hexdigest()[:12]
         self._subgroup_counts[digest] += 1
         stem = subgroup_stem(self._channel.seat.first, self.generation)
-        group = f"{stem}.{digest}.{self._subgroup_counts[digest]}"
+        group = f"{stem}.{digest}.{self._subgroup_counts[digest]}" + COPIES * (name == COPIES)
         channel, timeout_s = self._channel, _read_patience(timeout_s)
         had_failed = channel.failure  # which need not concern the subgroup
         try:

@@ -10,7 +10,7 @@ from tests.client.simulation.test_run import Launch
 from tests.open_bugs import still_open
 from tests.simulation.job import require
 from timeweave import CollectiveError, JobEnded, State
-from timeweave.remote.rendezvous import Answer
+from timeweave.remote.rendezvous import COPIES, Answer
 
 
 def turn_the_first_hosts_into_spares(job) -> None:
@@ -177,6 +177,15 @@ def test_a_drained_host_that_no_spare_fits_holds_up_no_other_move():
         stage.kernel.run(3)
         stage.cluster.drained.update(["h0", "h2"])
         assert launch.one_state(0, 2, 4)["sums"] == [4] * 40
+
+
+def test_a_drains_move_is_listed_with_the_others():
+    with sharded() as job:
+        strike(job, "drain", "h1")
+        assert job.run(20, lambda: "h1" not in job.present)
+        (move,) = job.cluster.term.rendezvous.health.moves(60)
+        assert (move.host, move.to, move.ranks) == ("h1", "h4", (1,))
+        assert job.ranks[0].group._subgroups[-1]._request.group.endswith(COPIES)
 
 
 def test_a_move_counts_on_no_spare_that_no_schedule_can_reach():

@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.control.health.model import NAME, Job
 from timeweave.control.health import tuning
@@ -12,7 +13,8 @@ from timeweave.protocol.calls import Roster
 from timeweave.protocol.slices import LINK
 from timeweave.protocol.telemetry.delays import Delays, Sample
 from timeweave.protocol.telemetry.recent import Recent
-from timeweave.remote.rendezvous import workers_launch
+from timeweave.protocol.telemetry.stopwatch import Stopwatch
+from timeweave.remote.rendezvous import COPIES, workers_launch
 from timeweave.report.health import describe_losses, describe_sick
 
 AILMENTS = {
@@ -310,3 +312,17 @@ def test_a_host_that_keeps_failing_waits_longer_each_time_and_only_while_it_is_s
     job.now_s += 26  # it is frozen again, while it waits
     job.run(10)
     assert not may_join() and not job.health.faults.is_kept_out("h9", "another", job.now_s)
+
+
+@pytest.mark.parametrize("name", ["experts", COPIES])
+def test_backups_are_neither_a_hosts_work_nor_the_jobs_slow_steps(name, monkeypatch):
+    monkeypatch.setattr(Stopwatch, "_uneven_s", lambda *_: 0.1)
+    monkeypatch.setattr(Stopwatch, "_busiest_host", lambda *_: "h1")
+    job = Job(busy=True)
+    subgroup = replace(job.record.membership, group=f"{NAME}/0.{name}")
+    job._adopt(replace(job.record, membership=subgroup))
+    monkeypatch.setattr(job, "_beat", lambda _: None)
+    job.run(6)
+    told = job._recent["h0"].report(job.now_s)
+    found = told.vitals.load_bytes, told.slow_steps, told.delays[0].uneven_s
+    assert list(map(bool, found)) == [name != COPIES] * 3

@@ -36,7 +36,7 @@ from timeweave.client.session.pending import Pending, Receipt
 from timeweave.errors import OutcomeUnknown, StateError
 from timeweave.model.custody import NOT_HELD, Held, Number
 from timeweave.model.membership import LEAST_PRIORITY
-from timeweave.remote.rendezvous import name_ranks
+from timeweave.remote.rendezvous import COPIES, name_ranks
 
 Place = tuple[int, str]  # a rack and a host
 
@@ -132,7 +132,7 @@ class Shards(Keeper):
         self._background = None
         if any(shelf.lags for shelf in self._shelves):
             everybody = range(self.group.size)
-            self._background = self.group.subgroup(everybody, "+copies", priority=LEAST_PRIORITY)
+            self._background = self.group.subgroup(everybody, COPIES, priority=LEAST_PRIORITY)
 
     def fallback(self) -> Number:
         return self._number

@@ -188,9 +188,12 @@ class Health:
                     why = self._treat(moves, launch, account, spares(), is_wanted)
                     self._reasons[name][account.host] = why
 
-    def note_reform(self, old: Record, formed: Record, members: Collection[Join]) -> None:
+    def note_reform(
+        self, old: Record, formed: Record, members: Collection[Join], drained: Collection[str] = ()
+    ) -> None:
         """`members` are those of the old generation that came."""
         now_s, moves, launch = self._now(), Moves(self._moves, old), old.membership.launch
+        ordered = moves.leaving(now_s)
         for move in (it for it in moves.note_reform(formed, now_s) if it.symptom):
             self.faults.note_sickness(move.host, launch, now_s)
             self._on_sickness()
@@ -203,6 +206,8 @@ class Health:
             if it.host in blamed or not came.issuperset(it.ranks):
                 cost_s = old.membership.silence_s if it.host in silent else tuning.CRASH_S
                 self.faults.note_loss(it.host, it.incarnation, launch, cost_s, now_s)
+            elif it.host in drained and it.host not in ordered:
+                moves.note_drain(it, formed, now_s)
 
     def note_step(self, record: Record) -> None:
         """This generation has made its first. If a move formed it, that has now shown its cost."""

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from timeweave.control.groups.membership.generations import Record
 from timeweave.control.health import tuning
 from timeweave.control.state.records import LaunchMoves
+from timeweave.model.membership import Member
 from timeweave.remote.health import Move, SickHost
 
 log = logging.getLogger(__name__)
@@ -63,6 +64,12 @@ class Moves:
                 made.append(self.amend(it, to=to, at_s=now_s))
                 log.info("ranks moved", extra={"job": it.job, "host": it.host, "to": to})
         return made
+
+    def note_drain(self, member: Member, formed: Record, now_s: float) -> None:
+        """A drain needs no order, so its move is listed only once it has been made."""
+        hosts = (it.host for it in formed.membership.members if member.ranks[0] in it.ranks)
+        if (to := next(hosts, member.host)) != member.host:
+            self.order(member.host, "the host was drained", now_s, to=to)
 
     @property
     def cost_s(self) -> float:

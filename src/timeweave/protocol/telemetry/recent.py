@@ -24,7 +24,7 @@ from timeweave.protocol.telemetry.meter import Meter
 from timeweave.protocol.world import Saving
 from timeweave.pump.tables import LOGGED
 from timeweave.remote.health import Vitals
-from timeweave.remote.rendezvous import launch_name
+from timeweave.remote.rendezvous import COPIES, launch_name
 from timeweave.remote.telemetry import (
     ENDED_S,
     Counters,
@@ -187,8 +187,10 @@ class Recent:
         """The sum of so many steps' `HostCall.load_bytes`.
 
         Each weighs as much as its bytes, or the mean would depend on how many tiny calls, such as
-        `run`'s commits, fall between two heartbeats.
+        `run`'s commits, fall between two heartbeats. Backups are no work of the host's ranks.
         """
+        if roster.membership.group.endswith(COPIES):
+            return
         _, total, squares = self._loads.get(roster.id, (roster, 0, 0.0))
         _put(self._loads, roster.id, (roster, total + load_bytes, squares + load_bytes**2 / steps))
 

@@ -17,6 +17,7 @@ from timeweave.protocol.telemetry.attendance import Arrival
 from timeweave.protocol.telemetry.delays import SAMPLE_GAP_S, Sample, is_sample
 from timeweave.protocol.telemetry.recent import Record
 from timeweave.protocol.world import Saving
+from timeweave.remote.rendezvous import COPIES
 from timeweave.remote.telemetry import GroupLateness, HeldUp, LateHost, SlowStep, name_members
 from timeweave.remote.usage import Loss
 
@@ -67,6 +68,8 @@ class Stopwatch:
     ) -> None:
         self._site, self._roster, self._bad_links = site, roster, bad_links
         self._due_s, self._samples = float("-inf"), 0
+        # These travel while the ranks compute, so their size costs the job nothing.
+        self._is_backup = roster.membership.group.endswith(COPIES)
         self._sampled_s: float | None = None
         self._means_s, self._planned_s = np.zeros(len(roster.hosts)), 0.0
 
@@ -90,7 +93,9 @@ class Stopwatch:
             since_s, self._sampled_s = self._sampled_s, sample.committed_s
             if since_s is not None:
                 slow, topology = self._slow_links(sample.summary), self._site.fabric.topology
-                self._site.recent.delays(self._roster).add(sample, since_s, topology, slow)
+                delays = self._site.recent.delays(self._roster)
+                delays.add(sample, since_s, topology, slow)
+                delays.uneven_s *= not self._is_backup
 
     def count(self, title: str, steps: Totals, planned_s: float) -> None:
         """Many steps of one call, of which `sample` sees a few."""
@@ -103,7 +108,8 @@ class Stopwatch:
         first_s, first = min(
             (at_s - votes[i].arrival.spread_us / 1e6, i) for i, at_s in step.called_s.items()
         )
-        if recent.is_slowest(self._roster.id, now, now - first_s - step.planned_s):
+        over_s = now - first_s - step.planned_s
+        if not self._is_backup and recent.is_slowest(self._roster.id, now, over_s):
             slow = self._account(record, step, first, first_s, now)
             saving, slow.yielded_s = own.saving, float(own.yielded_s)
             slow.saved_share = saving.saved_bytes / max(saving.packable_bytes, 1)
