@@ -8,6 +8,8 @@ from click.testing import CliRunner
 
 from benchmarks import fabrics
 from tests.control.test_joint_jobs import SIZE, across, few_are_many, racks, start  # noqa: F401
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from timeweave.cli import main
 from timeweave.control.planning import loop
 from timeweave.control.state.records import Basis, Demand, pack_by_link
@@ -135,6 +137,23 @@ def test_so_is_a_schedule_that_is_solved_alone(budget_s, is_labelled):
     found = worker.perform(tasks.Solve(problem, False, True, budget_s))
     assert found.facts.fallback == decode_schedule(found.schedule).fallback == is_labelled
     assert found.facts.ratio > 1.1 or not is_labelled
+
+
+@still_open("only a search that ran out of time is labelled", "times as long, with no label")
+def test_so_is_one_that_a_busy_planner_solves_by_its_quickest_method_alone():
+    hosts = tuple(Host(f"h{n}") for n in range(16))
+    links = [Link(host.name, f"leaf{n // 8}", 100, 2) for n, host in enumerate(hosts)]
+    links += (Link(f"leaf{n}", f"spine{k}", 25, 2) for n in (0, 1) for k in (0, 1))
+    switches = tuple(map(Switch, ["leaf0", "leaf1", "spine0", "spine1"]))
+    topology = Topology(hosts, tuple(links), switches)
+    whole = pack_by_link(np.ones(len(topology.rate)))
+    demand = Demand("all-gather", tuple(topology.names[:16]), (1,) * 16, SIZE)
+    problem = tasks.Problem(topology.to_json(), 1.0, Basis("", whole, whole), demand, b"")
+    busy, calm = (
+        worker.perform(tasks.Solve(problem, False, it, 600)).facts for it in (True, False)
+    )
+    ratio = busy.finish_s / calm.finish_s
+    require(busy.fallback or ratio < 1.1, f"it takes {ratio:.2f} times as long, with no label")
 
 
 def test_a_flow_s_fallbacks_are_all_replaced_by_one_solve(service, monkeypatch):

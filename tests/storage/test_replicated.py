@@ -203,6 +203,24 @@ def test_full_disks_refuse_the_publish(running):
     running.publish(2, "job", b"newer")
 
 
+def test_files_never_take_the_room_that_a_controller_needs_to_rejoin(running):
+    if subprocess.run(["unshare", "-Urm", "true"]).returncode:
+        pytest.skip("mounting a small disk needs user namespaces")
+    small_disk = 'mount -t tmpfs -o size=200m tmpfs "$0" && exec "$@"'
+    for index in (1, 2):
+        running.kill(index)
+        wrapper = ["unshare", "-Urm", "sh", "-c", small_disk, running.data(index)]
+        running.start(index, wrapper=wrapper)
+        running.wait_ready()
+    running.publish(0, "job", b"kept")
+    with pytest.raises(NoAnswer):
+        for number in range(50):
+            running.call(0, "publish", f"large{number}", os.urandom(8 << 20), timeout_s=60)
+    for index in (1, 2):
+        os.kill(etcd_of(running, index), signal.SIGKILL)
+    running.publish(0, "job", b"again")
+
+
 def test_lost_and_damaged_copies_are_restored(running):
     data = os.urandom(5_000_000)
     running.publish(0, "job", data)

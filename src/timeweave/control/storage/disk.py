@@ -19,6 +19,7 @@ T = TypeVar("T")
 HUNG = "its disk does not answer"
 LOOK_S = 0.1
 STORE_FILE, FILES_FOLDER = "store.sqlite", "blobs"
+ETCD_FOLDER = "etcd"
 STALL_S = 5.0
 SLOWEST_BYTES_PER_S = 2e6  # of a disk, or of the way to another controller's
 

@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import errno
 import os
 import re
+import shutil
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -51,7 +53,11 @@ class Disk(Protocol):
 
 
 class LocalDisk:
-    def __init__(self, folder: Path, watchdog: Watchdog | None = None) -> None:
+    def __init__(
+        self, folder: Path, watchdog: Watchdog | None = None, reserve: Callable[[], int] = int
+    ) -> None:
+        """`reserve` gives the bytes that its files must leave free on the disk."""
+        self._reserve = reserve
         make_folder(folder)
         for partial in folder.glob(f"*{PARTIAL_SUFFIX}"):
             partial.unlink()
@@ -124,6 +130,10 @@ class LocalDisk:
             self._wanted_s[name] = time.monotonic()
         with self._watchdog.timing(len(data)):
             make_folder(self._folder)
+            if (kept := self._reserve()) and shutil.disk_usage(self._folder).free < kept + len(
+                data
+            ):
+                raise OSError(errno.ENOSPC, "No space left, beyond what a restart needs")
             write_durably(self._path(name), data)
         self._checked_s[name] = time.monotonic()
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -12,9 +13,10 @@ import msgspec
 from timeweave.control.lifetimes import run_until_closed
 from timeweave.control.storage.apart import apart
 from timeweave.control.storage.blobs import Blobs
-from timeweave.control.storage.disk import FILES_FOLDER, STORE_FILE, exclusive
+from timeweave.control.storage.disk import ETCD_FOLDER, FILES_FOLDER, STORE_FILE, exclusive
 from timeweave.control.storage.files import LocalDisk
 from timeweave.control.storage.lineage import LINEAGE_KEY, PENDING_KEY, RESTORED_KEY, Position
+from timeweave.control.storage.replicated.etcd_process import room_to_keep
 from timeweave.control.storage.replicated.store import open_replica
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.control.storage.store import FORMAT_KEY, Store, new_epoch, why_unreadable
@@ -54,7 +56,8 @@ async def _open(
         stack.callback(local.close)
         if count == 1 and not adopt:
             check_is_own(local.describe().position, state, data)
-        disk = LocalDisk(data / FILES_FOLDER, local.watchdog)
+        reserve = partial(room_to_keep, data / ETCD_FOLDER) if count > 1 else int
+        disk = LocalDisk(data / FILES_FOLDER, local.watchdog, reserve)
         store: Store = local
         if count == 1:
             await _begin_alone(local, state.identity)

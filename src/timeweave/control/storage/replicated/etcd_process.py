@@ -29,6 +29,7 @@ log = logging.getLogger(__name__)
 
 _SOCKET = "client:0"  # etcd wants a Unix socket's name to look like host:port
 _ROOM_BYTES = 160 << 20  # to start with: etcd reserves two log files of 64 MB, and later more
+_RECORDS_BYTES = 8 << 20  # for the mirror to grow, once files are refused
 
 
 @dataclass(frozen=True)
@@ -132,6 +133,16 @@ class EtcdSetup:
             "log-level": "warn",
         }
         return [self.program.path, *(f"--{flag}={value}" for flag, value in flags.items())]
+
+
+def room_to_keep(folder: Path) -> int:
+    """The free bytes that the next member will need, beyond those that this one gives back."""
+    held_bytes = 0
+    for parent, _, names in os.walk(folder):
+        for name in names:
+            with contextlib.suppress(OSError):  # etcd deletes files as it goes
+                held_bytes += os.stat(Path(parent, name)).st_blocks * 512
+    return max(_ROOM_BYTES - held_bytes, 0) + _RECORDS_BYTES
 
 
 @contextlib.asynccontextmanager

@@ -12,6 +12,7 @@ from typing import TypeVar
 
 from timeweave.control.lifetimes import run_until_closed
 from timeweave.control.storage.blobs import Blobs
+from timeweave.control.storage.disk import ETCD_FOLDER
 from timeweave.control.storage.files import Fetcher, LocalDisk
 from timeweave.control.storage.replicated import peers
 from timeweave.control.storage.replicated.credentials import Credentials
@@ -84,7 +85,7 @@ async def open_replica(
     bind_ip = str(socket.getaddrinfo(listen or host, None)[0][4][0])  # etcd binds no names
     listen_url = f"https://{peers.host_and_port(bind_ip, port + peers.ETCD_PORT_OFFSET)}"
     credentials = stack.enter_context(closing(Credentials(state)))
-    setup = EtcdSetup(find_etcd(), data / "etcd", listen_url, credentials, mirror.watchdog)
+    setup = EtcdSetup(find_etcd(), data / ETCD_FOLDER, listen_url, credentials, mirror.watchdog)
 
     session = peers.peer_session(credentials.context(ssl.Purpose.SERVER_AUTH))
     await stack.enter_async_context(session)
