@@ -40,4 +40,5 @@ The missing half may have gone on before a rollback of the disks, and the surviv
 | The record names witnesses, and half may go on only once one of them has been told | Safe by the usual argument for quorums, but a job that loses a host and its witnesses would stop with no restart at all |
 | The survivors saw the other agent die | The agent may have died after its ranks had gone on, while the survivors were frozen |
 | The next agent reads its cache, as in 0.6 | [A cache can be rolled back](bugs/copied-cache-goes-on-twice.md) |
-| The next agent reads notes in the machine's memory, and checks that the process has ended | Chosen. It adds no rule: an exit in the recorded generation counted already. It covers crashes, and not reboots |
+| The next agent reads notes in the machine's memory, and checks by its pid that the process has ended | Passed the simulation, and failed on a testbed, whose agents cannot see their ranks' pids. Nor can an agent in a container |
+| The same, with the beacon that an orderly stop already publishes | Chosen. It adds no rule: an exit in the recorded generation counted already. It covers crashes, and not reboots |

@@ -1,12 +1,12 @@
 """An agent learns where the ranks of a crashed one ended, and only from this machine's memory."""
 
 import os
-import subprocess
-import sys
+import socket
 
 import pytest
 
 from timeweave.agent import crash_notes
+from timeweave.agent.beacon import Beacon
 from timeweave.agent.crash_notes import CrashNotes
 from timeweave.model.membership import Membership
 
@@ -20,16 +20,20 @@ def memory(tmp_path, monkeypatch):
 
 @pytest.fixture
 def rank():
-    waiting = [sys.executable, "-c", "import sys; sys.stdin.read()"]
-    with subprocess.Popen(waiting, stdin=subprocess.PIPE) as process:
-        yield process
+    """Its beacon, which closes when the process ends."""
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as beacon:
+        yield beacon
+
+
+def note(notes: CrashNotes, rank, generation: int) -> None:
+    notes.note(Beacon(rank.fileno()), Membership("job", "g", generation, ()), (3,))
 
 
 def agent(*generations, of=None, host="h0") -> CrashNotes:
-    notes = CrashNotes(host)
+    notes = CrashNotes(crash_notes.MEMORY / host)
     notes.inherit()
     for generation in generations:
-        notes.note(of.pid, Membership("job", "g", generation, ()), (3,))
+        note(notes, of, generation)
     return notes
 
 
@@ -40,7 +44,7 @@ def ends(notes):
 def test_it_names_a_ranks_last_generation_once_the_process_has_ended(rank):
     agent(0, 1, of=rank)
     assert ends(second := agent()) == []
-    rank.communicate()
+    rank.close()
     assert (ends(second), ends(second)) == ([(1, (3,))], [])
     assert (ends(agent()), ends(agent(host="h1"))) == ([(1, (3,))], [])
 
@@ -48,7 +52,7 @@ def test_it_names_a_ranks_last_generation_once_the_process_has_ended(rank):
 def test_a_rank_that_outlives_its_agent_is_noted_anew(rank):
     agent(0, of=rank)
     agent(1, of=rank)
-    rank.communicate()
+    rank.close()
     assert ends(agent()) == [(1, (3,))]
 
 
@@ -59,16 +63,30 @@ def test_a_note_that_cannot_be_brought_up_to_date_is_gone(rank, monkeypatch):
     first = agent(0, of=rank)
     with monkeypatch.context() as patch:
         patch.setattr(os, "open", full)
-        first.note(rank.pid, Membership("job", "g", 1, ()), (3,))
-    rank.communicate()
+        note(first, rank, 1)
+    rank.close()
     assert ends(agent()) == []
 
 
 def test_notes_of_another_boot_claim_nothing(rank):
     agent(0, of=rank)
-    rank.communicate()
+    rank.close()
     crash_notes.BOOT_ID.write_text("second")
     assert ends(agent()) == []
+
+
+def test_nor_does_a_beacon_that_is_lost_with_the_cache(rank, tmp_path):
+    agent(0, of=rank)
+    next((tmp_path / "h0").iterdir()).unlink()
+    assert ends(agent()) == []
+
+
+def test_nothing_stays_of_a_process_that_ended_long_ago(rank, tmp_path, monkeypatch):
+    monkeypatch.setattr(crash_notes, "KEPT_S", -1)
+    notes = agent(0, of=rank)
+    rank.close()
+    notes.look()
+    assert sorted(it.name for it in tmp_path.rglob("*")) == ["boot", "h0"]
 
 
 def test_no_file_outlasts_an_orderly_stop_or_stays_for_long(rank, tmp_path):

@@ -1,7 +1,7 @@
 """A client's pulse for an agent that it has not met, which no connection can carry.
 
-Each process drains a datagram socket, as it does its pulse. An agent that stops gives that socket a
-name in its own folder, so the next one can send to it, whatever namespaces the process is in.
+Each process drains a datagram socket, as it does its pulse. An agent gives that socket a name in
+its own folder, so the next one can send to it, whatever namespaces the process is in.
 """
 
 from __future__ import annotations

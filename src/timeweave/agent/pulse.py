@@ -79,7 +79,6 @@ class Pulse:
         require(domain == socket.AF_UNIX, "a pulse is a Unix socket")
         self._alive_s = self._unread_s = time.monotonic()  # the latest times of each
         self._taken = True
-        self.pid = peer_pid(self._socket)
 
     @classmethod
     def of(cls, descriptor: int) -> Pulse:

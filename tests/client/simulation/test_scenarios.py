@@ -314,8 +314,8 @@ def a_rank_is_interrupted_while_a_new_subgroup_resumes():
             require(job.ranks[3].doing == "reform", "a rank waits for one that has left")
 
 
-def interrupts_at_every_point(call, prelude):
-    with running(prelude, hosts=2, size=2) as job:
+def interrupts_at_every_point(call, prelude, seed=0):
+    with running(prelude, hosts=2, size=2, seed=seed) as job:
         rank, point, misses = job.ranks[1], 0, 0
         while misses < 8:  # a call that polls less often than the last has fewer points
             seen, rank.interrupt = len(job.log), (call, point)
@@ -328,7 +328,8 @@ def interrupts_at_every_point(call, prelude):
 
 
 def an_all_reduce_is_interrupted():
-    interrupts_at_every_point("all_reduce", "nothing")
+    for seed in range(3):  # whether an interrupted call still commits is left to chance
+        interrupts_at_every_point("all_reduce", "nothing", seed)
 
 
 def a_send_is_interrupted():
