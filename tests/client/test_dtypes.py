@@ -5,8 +5,9 @@ import pytest
 
 from tests.client.ranks import Job, succeed
 from timeweave import CollectiveError, Group
-from timeweave.client.buffers.arguments import has_gaps, poison
+from timeweave.client.buffers.arguments import has_gaps
 from timeweave.client.buffers.feeding import LEAST_FED_BYTES
+from timeweave.client.buffers.marks import mark
 
 TABLE = np.dtype([("id", "i8"), ("label", "i8"), ("score", "f8")])
 VIEW = ["id", "score"]
@@ -53,13 +54,13 @@ def test_gaps_are_found_at_any_depth():
 )
 def test_a_failure_sets_every_bit_of_any_type(dtype):
     out = np.zeros(5, dtype)
-    poison([out], [])
+    mark([out], [])
     assert set(out.tobytes()) == {0xFF}
 
 
 def test_a_failure_marks_only_the_fields_of_a_view():
     table = np.zeros(4, TABLE)
-    poison([table[VIEW]], [])
+    mark([table[VIEW]], [])
     assert (table["id"] == -1).all() and not table["label"].any()
 
 

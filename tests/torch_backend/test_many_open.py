@@ -41,7 +41,7 @@ def test_every_clash_is_found(group, seed):
             work = Work(group._runner, Operands(views(), views()), ())
             expected = [each for each in works if each.operands.clashes(work.operands)]
             works.append(work)
-            assert [each for each, _ in admit(work)] == expected
+            assert admit(work) == expected
             if draws.random() < 0.4:
                 works.pop(draws.randrange(len(works))).settle()
     finally:

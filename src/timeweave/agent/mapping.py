@@ -147,6 +147,7 @@ class Mapping:
         _libc.madvise(address, length, _MADV_REMOVE)
         self._enlarged = bytearray(len(self._enlarged))
 
-    def touch_every_page(self) -> None:
+    def touch_pages(self, offset: int, length: int) -> None:
         """As if each were written, while other threads may write too."""
-        native.process_touch(self.address, self.length, mmap.PAGESIZE)
+        start = offset - offset % mmap.PAGESIZE
+        native.process_touch(self.address + start, offset + length - start, mmap.PAGESIZE)

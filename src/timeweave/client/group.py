@@ -37,7 +37,7 @@ from timeweave.client.session.agent_socket import AgentSocket
 from timeweave.client.session.bell import Shielded
 from timeweave.client.session.channel import Channel
 from timeweave.client.session.counting import Meant
-from timeweave.client.session.doubt import last_unwritten
+from timeweave.client.session.doubt import Doubt, last_unwritten
 from timeweave.client.session.entry import tries_from_entry
 from timeweave.client.session.environment import Identity, identify, read_timeout
 from timeweave.client.session.errors_met import ErrorsMet
@@ -48,7 +48,7 @@ from timeweave.client.session.pending import Receipt
 from timeweave.client.subgroups.descendants import Descendant, Messages
 from timeweave.client.subgroups.family import Family
 from timeweave.client.subgroups.standstill import called_steps
-from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
+from timeweave.errors import CollectiveError, InputError, OutcomeUnknown, UnwrittenResult
 from timeweave.model.cause import Cause
 from timeweave.model.membership import (
     LEAST_PRIORITY,
@@ -76,6 +76,8 @@ T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
+MAX_UNWRITTEN = 64  # of earlier reforms, whose `step` the program may yet read
+
 _open_groups: set[Group] = set()
 
 
@@ -85,6 +87,10 @@ def _say_why_leaving() -> None:
     for group in _open_groups.copy():
         with suppress(CollectiveError):
             group._say_why_leaving()
+        try:
+            group._family.check_results()
+        except UnwrittenResult as error:  # it is too late to raise
+            log.error("rank %d: %s", group.rank, error)
 
 
 def _one_verdict(
@@ -267,6 +273,7 @@ class Group:
         self._entering: Shielded[Reformed] | None = None
         self._untold: Reformed | None = None  # the outcome of one that was interrupted
         self._unwritten_at: int | None = None  # the last `step` that hid an unwritten result
+        self._unwritten: tuple[Doubt, ...] = ()  # the calls whose results that hid
         self._meant = Meant([])  # by its `counted`
         self._orphans: list[Messages] = []  # the messages of closed subgroups that it asks about
         self._doubted: list[Descendant] = []  # and the subgroups' steps
@@ -712,7 +719,12 @@ class Group:
         if "committed_step" in hidden or self._unwritten_at == step:  # it may reform twice
             self._unwritten_at = step
             hidden.setdefault("committed_step", None)
-        rest = unreceived, theirs, counted, result, hidden
+        if unwritten := [each for each in old.ledger.unknown if each.counts and each.is_unwritten]:
+            self._unwritten = tuple(unwritten)
+            self._family.unwritten = self._family.unwritten[-MAX_UNWRITTEN:] + unwritten
+        elif "committed_step" not in hidden:
+            self._unwritten = ()
+        rest = unreceived, theirs, counted, result, hidden, self._unwritten
         self._untold = outcome = Reformed(self.members, self.generation, step, *rest)
         return outcome
 
@@ -752,6 +764,8 @@ class Group:
         for subgroup in self._subgroups:
             channel = subgroup._channel
             if channel.failure and (repeats or channel.ledger.met.has_seen):
+                channel.wait_for_end()
+                subgroup._pairs.let_failed_end()
                 self._hazards.forget(channel)
             subgroup._forget_failures_below(repeats)
 
@@ -814,6 +828,8 @@ class Group:
             self._descendants.forget(closed)
         self._channel.ledger.met.close()
         self._joiner.close()
+        if "/" not in self._request.group and sys.exception() is None:
+            self._family.check_results()
 
     def __enter__(self) -> Group:
         return self

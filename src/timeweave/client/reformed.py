@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import Any, NoReturn
 
 from timeweave.client.messages.transfer import Unreceived
+from timeweave.client.session.doubt import Doubt
 from timeweave.errors import InputError, UnwrittenResult
 
 
@@ -17,7 +18,7 @@ class Removed(InputError):
         )
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, repr=False)
 class Reformed:
     """What `reform()` settled. All agree on the members, the generation and the step.
 
@@ -27,13 +28,30 @@ class Reformed:
 
     members: tuple[int, ...]  # the id of each rank
     generation: int
-    step: int  # the last that counts; compare it with a receipt's `step`
+    _step: int
     unreceived: tuple[Unreceived, ...] = ()  # messages that count
     unreceived_in_subgroups: tuple[Unreceived, ...] = ()  # closed ones
-    _counted: bool = field(default=True, repr=False)
-    _result: Any = field(default=None, compare=False, repr=False)
+    _counted: bool = True
+    _result: Any = field(default=None, compare=False)
     # The result that each of those would hide, if it hides one.
-    _hidden: dict[str, Any] = field(default_factory=dict, compare=False, repr=False)
+    _hidden: dict[str, Any] = field(default_factory=dict, compare=False)
+    _unwritten: tuple[Doubt, ...] = field(default=(), compare=False)  # the calls with such results
+
+    def __repr__(self) -> str:
+        return (
+            f"Reformed(members={self.members}, generation={self.generation}, step={self._step}, "
+            f"unreceived={self.unreceived}, unreceived_in_subgroups={self.unreceived_in_subgroups})"
+        )
+
+    @property
+    def step(self) -> int:
+        """The last that counts, to compare with a receipt's `step`.
+
+        If an in-place call is among those, read its `error.result` before the next call.
+        """
+        for doubt in self._unwritten:
+            doubt.is_implied = True
+        return self._step
 
     @property
     def counted(self) -> bool:
@@ -45,7 +63,7 @@ class Reformed:
     def committed_step(self) -> int:
         """`step`, for a program that takes every result up to it from its buffers."""
         self._check("committed_step")
-        return self.step
+        return self._step
 
     @property
     def result(self) -> Any:
@@ -55,6 +73,8 @@ class Reformed:
 
     def _check(self, name: str) -> None:
         if name in self._hidden:
+            for doubt in self._unwritten:
+                doubt.is_offered = True
             raise UnwrittenResult(f"outcome.{name}", self._hidden[name])
 
     @property

@@ -1,4 +1,4 @@
-"""Checks on a call's arguments, and the marking of a failed call's output."""
+"""Checks on a call's arguments."""
 
 from __future__ import annotations
 
@@ -172,20 +172,6 @@ def _fields_meet(one: np.ndarray, other: np.ndarray) -> bool:
     if not (one.dtype.names or other.dtype.names):
         return True
     return any(starmap(np.shares_memory, product(without_gaps(one), without_gaps(other))))
-
-
-def poison(outs: list[np.ndarray], kept: list[np.ndarray]) -> None:
-    """Set every bit of the outputs (NaN, or -1), except for bytes that are also in `kept`."""
-    for out in outs:
-        inputs = [array for array in kept if overlap([out], [array])]
-        if out.dtype.hasobject or not all(array.flags.writeable for array in (out, *inputs)):
-            continue
-        if out.size and not any(array is out for array in inputs):
-            with contextlib.suppress(MemoryError):  # before anything is written
-                saved = [array.copy() for array in inputs]
-                out[...] = np.frombuffer(b"\xff" * out.itemsize, out.dtype).reshape(())
-                for array, copy in zip(inputs, saved, strict=True):
-                    array[...] = copy
 
 
 def read_rank(name: str, value: Any, size: int) -> int:

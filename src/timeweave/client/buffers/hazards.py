@@ -5,9 +5,8 @@ Two calls *share* a buffer if they use the same bytes, and one of them writes th
 1. In one group, the later call uses the buffer only once the earlier one has succeeded.
 2. One group owns a buffer at a time: a call that shares one with another group's open call is
    refused. So no call that can succeed uses the output that a failed call must mark.
-3. A call that has failed keeps its buffers until the program knows of that. A later call that
-   shares one fails too, in any group.
-4. A mark spares the inputs of calls that have failed, so a chain of calls can be repeated.
+3. A call that has failed keeps its buffers until it has ended, and the program knows of that. A
+   later call that shares one fails too, in any group.
 """
 
 from __future__ import annotations
@@ -21,16 +20,17 @@ from typing import cast
 
 import numpy as np
 
-from timeweave.client.buffers.arguments import RefusedCall, overlap, poison
+from timeweave.client.buffers.arguments import RefusedCall, overlap
 from timeweave.client.buffers.closed_buffers import Remains
+from timeweave.client.buffers.marks import Copies, Marks, Unseen
 from timeweave.client.buffers.spans import Spans
 from timeweave.client.messages.transfer import Transfer, Use
 from timeweave.client.session.ledger import OpenCall
+from timeweave.client.session.pending import Pending
 from timeweave.errors import CollectiveError
 from timeweave.model.cause import Cause, Kind
 from timeweave.remote.rendezvous import without_numbers
 
-MAX_SPARED = 1024  # past this, a program that calls on and on gets its outputs back unmarked
 MAX_REMAINS = 1024
 EARLIER_FAILED = "an earlier call on the same buffer failed, and keeps it until its wait() raises"
 OWNED = (
@@ -48,6 +48,7 @@ class Uses:
         self.sends: Spans[Transfer] = Spans()
         self.receives: Spans[Transfer] = Spans()
         self.remains: dict[Remains, None] = {}  # of closed groups
+        self.unseen: Unseen[Pending | Transfer] = Unseen()
         self.running_callbacks: set[object] = set()
 
 
@@ -83,17 +84,30 @@ class Hazards:
     """One connection's view, which its subgroups share."""
 
     def __init__(self, uses: Uses) -> None:
-        self._uses, self.calls = uses, uses.calls
+        self._uses, self.calls, self.unseen = uses, uses.calls, uses.unseen
         self.running_callbacks = uses.running_callbacks
         # A program that connects again after a failure repeats what failed, as after a reform.
         self._bygone: weakref.WeakSet[Use | Remains] = weakref.WeakSet(uses.remains.copy())
         self._bygone.update(each for each in uses.calls.copy() if each.pending.outcome)
         self._bygone.update(each for each in uses.transfers.copy() if each.outcome)
-        self._spared: dict[object, list[np.ndarray]] = {}  # the inputs of calls that never started
+        self._marks = Marks()
         self._causes = weakref.WeakKeyDictionary[Remains, Cause | None]()  # of its own
 
+    def rivals(self, outs: list[np.ndarray], datas: list[np.ndarray]) -> list[Use]:
+        """The calls that share a buffer with one that is being made, and some others."""
+        uses, near = self._uses, list[Use](self.calls.copy())
+        if uses.transfers:
+            near += (each for array in outs + datas for each in uses.receives.near(array))
+            near += (each for array in outs for each in uses.sends.near(array))
+        return near
+
     def enter(
-        self, group: object, outs: list[np.ndarray], datas: list[np.ndarray], waits: bool = True
+        self,
+        group: object,
+        outs: list[np.ndarray],
+        datas: list[np.ndarray],
+        rivals: list[Use],
+        waits: bool = True,
     ) -> list[Use]:
         """Let the group's calls end if they share a buffer with a new one.
 
@@ -101,15 +115,14 @@ class Hazards:
         Raises RefusedCall by rule 2, and CollectiveError by rule 3.
         """
         uses, earlier = self._uses, list[Use]()
-        if not (uses.calls or uses.transfers or uses.remains):
+        if not (rivals or uses.remains):
             return []
         for remains in uses.remains.copy():
             if remains not in self._bygone and _conflicts(remains, outs, datas):
                 uses.remains.pop(remains, None)
-                self._spared[None] = remains.outs + remains.datas
+                self._marks.keep(remains.outs + remains.datas)
                 raise _earlier_failed(without_numbers(remains.failure), self._causes.get(remains))
-        near = self._near(outs, datas)
-        for each in near if waits else _without_implied(near, earlier):
+        for each in rivals if waits else _without_implied(rivals, earlier):
             pending = each.pending
             if not (pending.has_raised or each in self._bygone) and _conflicts(each, outs, datas):
                 if pending._channel is not group and pending.outcome is None:
@@ -120,6 +133,15 @@ class Hazards:
                     raise self.error_behind(each, group)
                 earlier += [] if outcome else [each]
         return earlier
+
+    def copy_unseen(self, group: object, outs: list[np.ndarray]) -> Copies:
+        """For a call that is about to begin, by rule 4 of `marks`."""
+        results = self._unseen_results(group) if self.unseen.references else []
+        return [(out, out.copy()) for out in outs if overlap([out], results)] if results else ()
+
+    def _unseen_results(self, group: object) -> list[np.ndarray]:
+        ended = (each for each in self.unseen if each.outcome and each._channel is not group)
+        return [out for each in ended for out in each.outs]
 
     def error_behind(self, failed: Use, group: object) -> CollectiveError:
         """For a call on its buffer, in a group that may number the ranks differently."""
@@ -134,51 +156,42 @@ class Hazards:
             return Cause(cause.kind, (), cause.hosts, cause.links)
         return cause
 
-    def _near(self, outs: list[np.ndarray], datas: list[np.ndarray]) -> list[Use]:
-        uses, near = self._uses, list[Use](self.calls.copy())
-        if uses.transfers:
-            near += (each for array in outs + datas for each in uses.receives.near(array))
-            near += (each for array in outs for each in uses.sends.near(array))
-        return near
-
     def add(self, transfer: Transfer, group: object) -> None:
         if transfer.array.size:
             spans = self._uses.receives if transfer.incoming else self._uses.sends
             self._uses.transfers[transfer] = group, (bucket := spans.bucket(transfer.array))
             bucket[transfer] = None
+            if transfer.incoming:
+                self.unseen.add(transfer)
 
     def remove(self, transfer: Transfer) -> None:
         if listed := self._uses.transfers.get(transfer):
             listed[1].pop(transfer, None)
             self._uses.transfers.pop(transfer, None)
 
-    def mark_refused(self, group: object, outs: list[np.ndarray], datas: list[np.ndarray]) -> None:
-        """Poison the outputs of a call that did not start."""
-        if sum(map(len, self._spared.values())) < MAX_SPARED:
-            self._spared.setdefault(group, []).extend(datas)
-            self.mark(outs)
-
-    def mark(self, outs: list[np.ndarray], spared: list[np.ndarray] | None = None) -> None:
-        """Poison a failed call's outputs, but for what earlier calls need.
-
-        A receive gives that as `spared`, since calls that began after it need nothing of it.
-        """
-        kept = [array for arrays in self._spared.copy().values() for array in arrays]
+    def mark_refused(
+        self, group: object, outs: list[np.ndarray], datas: list[np.ndarray], rivals: list[Use]
+    ) -> None:
+        """For a call that did not begin. `rivals` are from when it was made."""
+        in_use = self._unseen_results(group)
         for remains in self._uses.remains.copy():
-            kept += [] if remains in self._bygone else remains.outs + remains.datas
-        for each in self._near(outs, []) if spared is None else ():
-            if each.pending.outcome is None:
-                outs = [out for out in outs if not overlap([out], each.outs + each.datas)]
-            kept += each.datas + (each.outs if each.delivered else [])
-        poison(outs, kept + (spared or []))
+            in_use += [] if remains in self._bygone else remains.outs + remains.datas
+        for each in rivals:
+            is_marked = isinstance(each.pending.outcome, CollectiveError) and not each.delivered
+            in_use += each.datas if is_marked else each.datas + each.outs
+        self._marks.refuse(outs, datas, in_use, group)
 
     def forget(self, group: object, keeps_remains: bool = False) -> None:
-        """The program repeats what has failed in it."""
-        self._spared.pop(group, None)
+        """The program repeats what has failed in it. A call that has yet to end may still write."""
+        self._marks.forget(group)
         calls = [each for each, owner in self.calls.copy().items() if owner is group]
-        for call in calls:
-            self.calls.pop(call, None)
-        for each in list[Use]([*calls, *self.forget_transfers(group)]):
+        for each in list[Use]([*calls, *self._transfers_of(group)]):
+            if not (keeps_remains or each.pending.outcome):
+                continue
+            if isinstance(each, OpenCall):
+                self.calls.pop(each, None)
+            else:
+                self.remove(each)
             if keeps_remains and not each.pending.has_raised:
                 failure = str(each.pending.outcome or "its group was closed")
                 remains = Remains(each.outs, each.datas, failure)
@@ -187,15 +200,16 @@ class Hazards:
             if each.pending.outcome:
                 each.release()
 
-    def forget_transfers(self, group: object) -> list[Transfer]:
-        transfers = [each for each, its in self._uses.transfers.copy().items() if its[0] is group]
-        for transfer in transfers:
+    def forget_transfers(self, group: object) -> None:
+        for transfer in self._transfers_of(group):
             self.remove(transfer)
-        return transfers
+
+    def _transfers_of(self, group: object) -> list[Transfer]:
+        return [each for each, its in self._uses.transfers.copy().items() if its[0] is group]
 
     def forget_closed(self) -> None:
         self._uses.remains.clear()
-        self._spared.pop(None, None)
+        self._marks.forget()
 
     def close(self, group: object) -> None:
         """Closing raises nothing, so a failure that has not raised is kept until it has once."""

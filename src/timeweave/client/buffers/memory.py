@@ -15,7 +15,7 @@ import resource
 import threading
 import weakref
 from collections import defaultdict
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -70,19 +70,6 @@ class Segment(Mapping):
         if self._scratch:
             file.close()
 
-    def detach(self, may_be_written: bool) -> None:
-        """Move the same bytes, at the same addresses, to where no agent can reach them.
-
-        A copy into a new file would lose what other threads write meanwhile. Copy-on-write loses
-        nothing, but leaves private memory, which later calls must copy like any other.
-        """
-        with self.lock:
-            if self.file and not may_be_written:
-                self.file = self._move_to_new_file()
-            else:
-                self.make_private()
-                self.touch_every_page()
-
     def make_private(self) -> None:
         """Copy on write from now on. No later call uses the file, so only open ones change it."""
         with self.lock:
@@ -95,6 +82,11 @@ class Segment(Mapping):
         with _index_if_free() as is_free, self.lock, ignoring_system_errors():
             if is_free and not self.file and _may_share(self.length):
                 self.file = self._move_to_new_file()
+
+    def leave_file(self) -> None:
+        """Stay shared, in a file that no agent has yet. Nobody may write to it meanwhile."""
+        with self.lock:
+            self.file = self._move_to_new_file()
 
     def _move_to_new_file(self) -> MemoryFile:
         file = MemoryFile(self.length)
@@ -130,20 +122,25 @@ class Region:
                 done += os.preadv(self.file.descriptor, [rest], self.offset + done)
 
 
-def take_back(lent: Iterable[Region], written: Container[Segment] | None = None) -> None:
-    """Detach these regions' segments. Their owner may be at work on any bytes that are not lent.
+def take_back(lent: Iterable[Region], written: Sequence[Region]) -> None:
+    """Keep these bytes at their addresses, where no agent can change them.
 
-    If an agent may have `written` only some, the others need no copy.
+    An agent may still write to the `written` regions, so those are copied, and no more. Their
+    segment stays shared only if all of it is lent, since its owner may be at work on the rest.
     """
     reach: dict[Segment, int] = defaultdict(int)  # up to here, every byte is lent
     for region in sorted(lent, key=lambda region: region.offset):
         if region.offset <= (end := reach[region.segment]):
             reach[region.segment] = max(end, region.offset + region.length)
     for segment, end in reach.items():
-        if written is None or segment in written:
-            segment.detach(may_be_written=end < segment.length)
-        else:
-            segment.make_private()
+        regions = [region for region in written if region.segment is segment]
+        with segment.lock:
+            if regions and segment.file and end == segment.length:
+                segment.leave_file()
+            else:
+                segment.make_private()
+                for region in regions:
+                    segment.touch_pages(region.offset, region.length)
 
 
 @contextlib.contextmanager

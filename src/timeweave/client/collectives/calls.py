@@ -18,11 +18,12 @@ from timeweave.client.buffers.arguments import (
 )
 from timeweave.client.buffers.hazards import cause_of
 from timeweave.client.collectives.programs import Compiler
+from timeweave.client.messages.transfer import Use
 from timeweave.client.session.channel import Channel
 from timeweave.client.session.entry import tries_from_entry
 from timeweave.client.session.pending import Pending
 from timeweave.client.subgroups.family import Family
-from timeweave.errors import CollectiveError, InputError
+from timeweave.errors import CollectiveError, InputError, UnwrittenResult
 
 F = TypeVar("F", bound=Callable[..., Pending])
 
@@ -98,8 +99,9 @@ class Calls:
         before = channel.ledger.whole_step
         outs: list[np.ndarray] = []
         datas: list[np.ndarray] = []
+        rivals: list[Use] | None = None
         try:
-            if self._family.is_applying:
+            if self._family.is_applying or self._family.unwritten:
                 self._family.check_call()
             if kind is Compiler.broadcast:
                 options = (read_rank("root", options[0], self._size),)
@@ -109,29 +111,40 @@ class Calls:
             elif kind is not Compiler.barrier:
                 outs = per_rank("out", out, count)
                 datas = per_rank("data", data, count)
+            rivals = channel.hazards.rivals(outs, datas)
             channel.check()
-            channel.hazards.enter(channel, outs, datas)
+            channel.hazards.enter(channel, outs, datas, rivals)
+            replaced = channel.hazards.copy_unseen(channel, outs)
             if channel.ledger.open:
                 channel.wait_for_room()
             operation = channel.programs.apply(kind, outs, datas, options, self.label)
+            operation.replaced = replaced
             pending = channel.submit(operation, self._awaited)
             self._family.has_aborted = False
             channel.ledger.met.note_start()
             return pending
         except BaseException as error:
             channel.ledger.note_raised(step := channel.ledger.step_since(before), not self._awaited)
-            self.refuse(kind.__name__, error, outs if step == inf else [], datas or views_of(data))
+            outs = outs if step == inf else []
+            self.refuse(kind.__name__, error, outs, datas or views_of(data), rivals)
 
     def refuse(
-        self, name: str, error: BaseException, outs: list[np.ndarray], datas: list[np.ndarray]
+        self,
+        name: str,
+        error: BaseException,
+        outs: list[np.ndarray],
+        datas: list[np.ndarray],
+        rivals: list[Use] | None = None,
     ) -> NoReturn:
         """For the group's own use: break it over a call that could not start."""
         channel = self._channel
-        refused = isinstance(error, InputError)
+        if rivals is None:  # now, since they may end while the abort waits
+            rivals = channel.hazards.rivals(outs, [])
+        refused = isinstance(error, InputError) and not isinstance(error, UnwrittenResult)
         why = str(error) if isinstance(error, InputError | CollectiveError) else repr(error)
         channel.abort(f"could not call {name}: {why}", cause=cause_of(error))
         channel.failed_calls += 1
-        channel.hazards.mark_refused(channel, outs, datas)
+        channel.hazards.mark_refused(channel, outs, datas, rivals)
         if refused:
             refusal = RefusedCall(f"{name} on rank {self._ranks[0]}: {error}")
             raise refusal.with_fields(channel.ledger.cause) from None

@@ -11,6 +11,7 @@ import numpy as np
 from timeweave.client.buffers import arguments, copying
 from timeweave.client.buffers.copying import Copy
 from timeweave.client.buffers.feeding import Feeder
+from timeweave.client.buffers.marks import Copies
 from timeweave.client.buffers.memory import Region, locate
 from timeweave.client.buffers.scratch import Scratch
 from timeweave.client.collectives.counted import Counted, room_for
@@ -35,6 +36,7 @@ class Operation:
     """It reads small inputs as it is made, and large ones during its first step."""
 
     own_blocks: Copy | None = None  # goes on beside the steps, straight into `outs`
+    replaced: Copies = ()  # other groups' results in `outs`, which a failure puts back
     _inputs: Mapping[int, Feeder] = {}
     _outputs: Mapping[int, Feeder] = {}
 
@@ -242,12 +244,13 @@ class Programs:
     def _gathers_around(
         self, kind: Callable[..., None], outs: list[np.ndarray], datas: list[np.ndarray]
     ) -> bool:
-        """Whether the input is its own block of the output, as in FSDP. Then it does not change."""
-        if kind is not Compiler.all_gather or len(outs) > 1:
-            return False
-        out, data = outs[0], datas[0]
-        is_there = data.ctypes.data == out.ctypes.data + self._ranks[0] * data.nbytes
-        return is_there and out.flags.c_contiguous and data.flags.c_contiguous
+        """Whether each input is its own block of its output, as in FSDP. Then none changes."""
+        return kind is Compiler.all_gather and all(
+            data.ctypes.data == out.ctypes.data + rank * data.nbytes
+            and out.flags.c_contiguous
+            and data.flags.c_contiguous
+            for rank, out, data in zip(self._ranks, outs, datas, strict=True)
+        )
 
     def _take(self, key: Hashable, idle: list[Program]) -> Program:
         if len(idle) == 1:

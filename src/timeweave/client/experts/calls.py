@@ -130,7 +130,8 @@ def guarded(calls: Calls, name: str, given: Sequence[Any], call: Callable[[], An
             for it in each if isinstance(each, (list, tuple)) else (each,):
                 if isinstance(it, np.ndarray):
                     arrays.append(it)
-        calls._channel.hazards.enter(calls._channel, [], arrays)
+        hazards = calls._channel.hazards
+        hazards.enter(calls._channel, [], arrays, hazards.rivals([], arrays))
     except BaseException as error:
         calls.refuse(name, error, [], [])
     try:

@@ -53,7 +53,7 @@ from timeweave.client.session.errors_met import Way
 from timeweave.client.session.joining import GREETING_S
 from timeweave.client.session.pending import Notifier, Receipt
 from timeweave.client.subgroups.descendants import Descendant
-from timeweave.errors import CollectiveError, InputError
+from timeweave.errors import CollectiveError, InputError, UnwrittenResult
 from timeweave.model.cause import Cause, Kind
 from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import Message, Question, launch_name, route_family, shorten
@@ -126,22 +126,26 @@ class Pairs:
                 peer = read_rank("source" if incoming else "destination", peer, group.size)
             if not isinstance(tag, int | np.integer) or not -(2**63) <= tag < 2**63:
                 raise InputError(f"tag is {tag!r}, not an integer of 64 bits")
+        except UnwrittenResult:
+            raise
         except InputError as error:
             call = "recv" if incoming else "send"
             group.abort(f"could not call {call}: {error}")
             raise RefusedCall(f"{call} on rank {group.rank}: {error}") from None
         outs, datas = (arrays, []) if incoming else ([], arrays)
+        rivals = self.hazards.rivals(outs, datas)
         try:
             self._check_open()
-            earlier = self._follow_earlier(outs, datas)
+            earlier = self._follow_earlier(outs, datas, rivals)
             self._check_open()
         except CollectiveError:
-            self.hazards.mark_refused(self._channel, outs, datas)
+            self.hazards.mark_refused(self._channel, outs, datas, rivals)
             raise
         transfer = Transfer(self, arrays[0], peer, int(tag), incoming)
         try:
             transfer.behind = dict.fromkeys(earlier)
-            transfer.spared = [data for each in earlier for data in each.datas]
+            if outs and not earlier:
+                transfer.replaced = self.hazards.copy_unseen(self._channel, outs)
             self.hazards.add(transfer, self._channel)
             if len(self._unseen) < MAX_UNSEEN:
                 self._unseen.add(transfer.number)
@@ -161,10 +165,12 @@ class Pairs:
             self._follow_group()
             raise self.group._family.broken(reason)
 
-    def _follow_earlier(self, outs: list[np.ndarray], datas: list[np.ndarray]) -> list[Use]:
+    def _follow_earlier(
+        self, outs: list[np.ndarray], datas: list[np.ndarray], rivals: list[Use]
+    ) -> list[Use]:
         """A send waits here, as a collective does. Returns those that a receive is behind."""
         try:
-            return self.hazards.enter(self._channel, outs, datas, waits=not outs)
+            return self.hazards.enter(self._channel, outs, datas, rivals, waits=not outs)
         except CollectiveError as error:
             self._channel.failed_calls += 1
             reason = f"could not call {'recv' if outs else 'send'}: {error}"
@@ -209,6 +215,16 @@ class Pairs:
             self._bell.until(lambda: found)
             for transfer in found[0]:
                 transfer.join()
+
+    @property
+    def has_failed(self) -> bool:
+        """Whether all transfers have failed, or are about to."""
+        return bool(self._was_ended or self.failure or self._met_failure or self._group_failure)
+
+    def let_failed_end(self) -> None:
+        if self.has_failed:
+            self._follow_group()
+            self._drain()
 
     @property
     def failure_of_a_transfer(self) -> str | None:

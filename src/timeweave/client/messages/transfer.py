@@ -9,6 +9,7 @@ from typing import Any, NamedTuple, Protocol, TypeAlias
 
 import numpy as np
 
+from timeweave.client.buffers.marks import Copies, mark, put_back
 from timeweave.client.session.bell import Bell
 from timeweave.client.session.entry import tries_from_entry
 from timeweave.client.session.errors_met import Book, Way
@@ -60,7 +61,6 @@ class _Hazards(Protocol):
     running_callbacks: set[object]
 
     def remove(self, transfer: Transfer) -> None: ...
-    def mark(self, outs: list[np.ndarray], spared: list[np.ndarray]) -> None: ...
 
 
 class Carrier(Book, Protocol):
@@ -92,12 +92,11 @@ class Transfer(Notifier):
         self.peer = peer  # in a receive from any rank, None until the message has come
         # The rest are for the group's own use.
         self.outs, self.datas = ([array], []) if incoming else ([], [array])
-        self.spared: list[np.ndarray] = []  # the inputs of calls that were using its array
         self.behind: dict[Use, None] = {}  # those that have yet to succeed, before it may write
         self.arrival: Arrival | None = None  # its message, if that has come meanwhile
         self.unmet: Failure | None = None  # that has ended this, but not yet the others
-        self.is_awaited = False
-        self._is_unmarked = False  # it has failed, but an earlier call still had its array
+        self.replaced: Copies = ()  # another group's result in its array, which a failure puts back
+        self.is_awaited = self._is_seen = False
         self._polled_s: float | None = None
         self.started_s, self.number = time.monotonic(), next(pairs.numbers)
         self._pairs, self._bell = pairs, Bell()
@@ -128,6 +127,11 @@ class Transfer(Notifier):
     def delivered(self) -> bool:
         return isinstance(self.outcome, OutcomeUnknown)
 
+    @property
+    def is_unseen(self) -> bool:
+        has_failed = isinstance(self.outcome, CollectiveError)
+        return not (self._is_seen or self.has_had_callback or has_failed)
+
     def done(self) -> bool:
         """A send's arrival timeout counts from the first poll. A receive may only be listening."""
         if self.outcome is None:
@@ -141,6 +145,7 @@ class Transfer(Notifier):
             if way is not Way.IN_CALLBACK:
                 self._pairs.meet(self)
         elif outcome:
+            self._is_seen = True
             self._pairs.note_seen(self.number)
             if self._was_interrupted:
                 self._pairs.met.retract(self._pairs, self.number)
@@ -207,23 +212,13 @@ class Transfer(Notifier):
         """For the group's own use."""
         if isinstance(outcome, Receipt):
             self._pairs.hazards.remove(self)
-        elif type(outcome) is CollectiveError and self.incoming:
-            self._is_unmarked = not self._may_mark()
-            if not self._is_unmarked:
-                self._pairs.hazards.mark(self.outs, self.spared)
-        self.spared, self.behind, self.arrival = [], {}, None
+        elif type(outcome) is CollectiveError and not self.behind:  # else it never had its array
+            mark(self.outs, [])
+            put_back(self.replaced)
+        self.behind, self.arrival, self.replaced = {}, None, ()
         self.outcome = outcome
         self._bell.ring()
         self.run_callbacks(on_own_thread=True)
-
-    def _may_mark(self) -> bool:
-        """Not while an earlier call runs on its array, or has left a result in doubt there."""
-        return all(
-            (outcome := each.pending.outcome)
-            and not isinstance(outcome, OutcomeUnknown)
-            and not (isinstance(each, Transfer) and each._is_unmarked)
-            for each in self.behind.copy()
-        )
 
     def release(self) -> None:
         """For the group's own use. It has failed, and its array is the program's alone."""

@@ -192,6 +192,11 @@ class Channel:
             raise CollectiveError(FORKED)
 
     @property
+    def has_failed(self) -> bool:
+        """Whether every open call has ended, or is about to."""
+        return bool(self.failure or self._wishes.reason)
+
+    @property
     def failure_of_messages(self) -> str | None:
         """A rank's exit breaks the group, but is no fault here until a call runs into it."""
         if self._wishes.hurry:
@@ -279,6 +284,9 @@ class Channel:
     def submit(self, operation: Operation, awaited: bool) -> Pending:
         """`awaited` says that this thread is about to wait for it."""
         pending = Pending(self)
+        if not awaited:
+            pending.outs = operation.outs
+            self.hazards.unseen.add(pending)
         with self._lock:
             self.check()
             is_sequel = False
@@ -370,7 +378,7 @@ class Channel:
         left_s = max(self._wishes.aborted_s + ABORT_ANSWER_S - time.monotonic(), 0)
         if not self._may_wait or not self._bell.until(self._is_broken, left_s):
             self._hang_up(reason)
-        self._wait_for_end()
+        self.wait_for_end()
 
     def begin_abort(
         self,
@@ -418,7 +426,7 @@ class Channel:
                 self.agent.offer(ipc.Abort(words, False, (), Departure.EXITED, cause))
         self._bell.ring()
         self._hang_up(f"{self.seat.who} has left the group{self.ledger.met.why_leaving[0]}")
-        self._wait_for_end()
+        self.wait_for_end()
         if self.phase is BROKEN:
             self.agent.close()
 
@@ -435,7 +443,7 @@ class Channel:
         """For the group's thread, which this one may be holding up."""
         return not self._is_reading and not is_nested()
 
-    def _wait_for_end(self) -> None:
+    def wait_for_end(self) -> None:
         if self._thread.is_alive() and self._may_wait:
             self._bell.until(self._is_broken)
 
@@ -875,7 +883,7 @@ class Channel:
         finally:
             errors = self.ledger.errors(calls, reason, self._family.in_doubt)
             for call, error in zip(calls, errors, strict=True):
-                call.pending.outcome = error
+                call.pending.outcome, call.pending.outs = error, ()
             self._bell.ring()
             for call in calls:
                 call.pending.run_callbacks(on_own_thread=True)

@@ -2,7 +2,8 @@
 
 Nothing is written into a buffer once its call has raised. So an in-place call's result is kept in
 a new array, which its error hands over. A program that asks only whether the call counts would
-take its input for that result, so the answer to that question raises instead.
+take its input for that result, so the answer to that question raises instead. One that
+reads the reform's `step` may still ask the error afterwards, so only its next call can raise.
 """
 
 from __future__ import annotations
@@ -45,6 +46,8 @@ class Doubt:
     has_met_a_reform: bool = False
     is_unwritten: bool = False  # its result is not in its buffer
     follows_unwritten: bool = False  # whoever learns that it counts knows that such a call does
+    is_implied: bool = False  # the program has read a `step` which says that it counts
+    is_offered: bool = False  # the program has been given its result
     spare: Any = None  # an unwritten result, until a reform has offered it to an interrupted call
 
     def counted(self, held: Any) -> bool | None:
@@ -52,6 +55,7 @@ class Doubt:
         if self.is_unknowable:
             return cast(bool, Unknown(NOBODY_KNOWS))
         if self.counts and (self.is_unwritten or self.follows_unwritten):
+            self.is_offered = True
             raise UnwrittenResult("error.counted", held)
         return self.counts
 
@@ -61,6 +65,7 @@ class Doubt:
             raise _unknown(NOBODY_KNOWS)
         if self.counts is None and (self.has_met_a_reform or not is_early):
             raise _unknown(UNSETTLED)
+        self.is_offered = True
         if self.counts and held is None:
             raise CollectiveError("the call counts, but its result could not be kept in memory")
         return None if self.counts is False else held

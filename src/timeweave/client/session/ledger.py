@@ -4,7 +4,7 @@ A call ends in one of three ways:
 
 - its last step committed: success;
 - its last step is held, and the agent did not rule out a commit: OutcomeUnknown, with the result;
-- otherwise: CollectiveError, with the output poisoned.
+- otherwise: CollectiveError, with the output marked.
 
 A call that an exception interrupts ends in one of these ways too, if it has been added. So whether
 it counts is a matter of its step, and never of where the exception landed.
@@ -27,7 +27,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from timeweave.agent import ipc
-from timeweave.client.buffers.arguments import poison
+from timeweave.client.buffers.marks import mark, put_back
 from timeweave.client.buffers.memory import take_back
 from timeweave.client.collectives.operations import Operation
 from timeweave.client.collectives.programs import Arguments, Program
@@ -39,7 +39,7 @@ from timeweave.model.cause import Cause
 from timeweave.model.membership import Membership
 from timeweave.remote.rendezvous import Progress
 
-# Low estimates, for a failed call's outputs: the shared arrays that hold them are first copied.
+# Low estimates, for a failed call's outputs: those in shared memory are first copied.
 MARKED_BYTES_PER_S, TAKEN_BACK_BYTES_PER_S = 2e9, 0.7e9
 NOTHING = Operation(Program(), None, Arguments([], [], [], [], False))
 
@@ -67,8 +67,8 @@ class OpenCall:
     def cleaning_s(self) -> float:
         """How long `Ledger.fail` may take over it."""
         marked_s = sum(each.nbytes for each in self.outs) / MARKED_BYTES_PER_S
-        segments = {region.segment for region in self.operation.lent_outs}
-        return marked_s + sum(each.length for each in segments) / TAKEN_BACK_BYTES_PER_S
+        lent_bytes = sum(region.length for region in self.operation.lent_outs)
+        return marked_s + lent_bytes / TAKEN_BACK_BYTES_PER_S
 
     def goes_on_after(self, step: int) -> bool:
         return step < self.last_step or self.operation.program.preliminary
@@ -238,8 +238,8 @@ class Ledger:
             self.unknown.append(call.pending.doubt)
         self._last_possible = unknown[-1].last_step if unknown else self.returned
         if not agent_let_go:  # it may wake and go on using them
-            written = {region.segment for call in calls for region in call.operation.lent_outs}
-            take_back((region for call in calls for region in call.operation.lent), written)
+            written = [region for call in calls for region in call.operation.lent_outs]
+            take_back([region for call in calls for region in call.operation.lent], written)
         for call, doubt in zip(unknown, self.unknown, strict=True):
             with contextlib.suppress(MemoryError):  # reading its result then raises
                 call.hold_result(keeps_results)
@@ -251,7 +251,8 @@ class Ledger:
         for call in calls[len(unknown) :]:
             if call.operation.own_blocks:
                 call.operation.own_blocks.cancel()
-            poison(call.operation.outs, call.operation.datas)
+            mark(call.operation.outs, call.operation.datas)
+            put_back(call.operation.replaced)
 
     def errors(
         self, calls: list[OpenCall], reason: str, in_doubt: Callable[[str, str], OutcomeUnknown]

@@ -104,6 +104,7 @@ class Notifier:
 
     _was_interrupted = False  # in a wait
     has_raised = False  # to the thread that started it, which then decides what follows
+    has_had_callback = False
     _owed: dict[object, Notifier]  # once it has a callback
     _told: weakref.ref[CollectiveError] | None = None
     # For the group's own use, if it ends in OutcomeUnknown:
@@ -131,6 +132,7 @@ class Notifier:
         It must not block. What it raises on that thread is logged.
         """
         # With no lock, which a signal's handler could interrupt: whoever takes it out runs it.
+        self.has_had_callback = True
         if self.outcome is None:
             owed = self._owed = owed_callbacks.get(self._family, {})
             owed[callback := partial(callback)] = self
@@ -195,6 +197,8 @@ class Notifier:
 class Pending(Notifier):
     """A call in flight. Until it is done, leave its buffers alone."""
 
+    outs: Sequence[Any] = ()  # for the group's own use, until the program has seen its end
+
     def __init__(self, channel: Owner) -> None:
         self._channel, self._starter = channel, threading.get_ident()
         self.outcome, self.callbacks = None, []  # in place of a call, on every call's path
@@ -213,6 +217,12 @@ class Pending(Notifier):
         """For the group's own use. A call that has failed counts if this step does."""
         return self._channel.ledger.step_of(self.number)
 
+    @property
+    def is_unseen(self) -> bool:
+        """For the group's own use."""
+        is_told = self.has_had_callback or self.number <= self._channel.ledger.seen
+        return bool(self.outs) and not is_told
+
     def is_of(self, channel: object) -> bool:
         """For the group's own use."""
         return self._channel is channel
@@ -227,7 +237,7 @@ class Pending(Notifier):
         return outcome is not None
 
     def _note_success(self) -> None:
-        ledger = self._channel.ledger
+        ledger, self.outs = self._channel.ledger, ()
         if ledger.seen < self.number < inf:
             ledger.seen = self.number
         if self._was_interrupted:

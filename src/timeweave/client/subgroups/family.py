@@ -6,10 +6,11 @@ import sys
 from typing import Any
 
 from timeweave.client.session.deadlocks import Waits
+from timeweave.client.session.doubt import Doubt
 from timeweave.client.session.errors_met import Errors
 from timeweave.client.subgroups.descendants import Descendants
 from timeweave.client.subgroups.standstill import Standstill
-from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
+from timeweave.errors import CollectiveError, InputError, OutcomeUnknown, UnwrittenResult
 
 
 class Family:
@@ -22,6 +23,7 @@ class Family:
         self.has_aborted = False  # some group, and has begun no call since
         self.is_under_run = False  # so the program may not reform
         self.is_applying = False  # `run` has called `apply`
+        self.unwritten: list[Doubt] = []  # the latest in-place calls that failed, and count
         self.closed_after: str | None = None  # the failure of a call in a group that is now closed
 
     def broken(self, reason: str) -> CollectiveError:
@@ -36,3 +38,12 @@ class Family:
     def check_call(self) -> None:
         if self.is_applying:
             raise InputError("apply() must be local: make this call in compute()")
+        self.check_results()
+
+    def check_results(self) -> None:
+        """Raises UnwrittenResult, once, if the program seems to take an input for a result."""
+        untaken = [each for each in self.unwritten if not each.is_offered]
+        is_mistaken = any(each.is_implied for each in untaken)
+        self.unwritten = [] if is_mistaken else untaken
+        if is_mistaken:
+            raise UnwrittenResult("going on by outcome.step, without reading error.result,")

@@ -4,6 +4,9 @@ Trainers free a tensor by resizing its storage. So a storage's own methods that 
 memory first wait for the calls. Whatever PyTorch's C++ would resize, it refuses to: an open call's
 storage only borrows its memory, from one that the program cannot reach.
 
+Memory that numpy has viewed never moves, as in PyTorch. PyTorch notes that by making the storage
+not resizable, which a borrowed or shared one is already. So `Tensor.numpy` notes it here too.
+
 It takes no lock, which a signal's handler could interrupt.
 """
 
@@ -22,6 +25,7 @@ from torch import Tensor, UntypedStorage
 _CPU = torch.device("cpu")
 _borrow = torch._C._construct_storage_from_data_pointer
 _plain_resize, _plain_is_shared = UntypedStorage.resize_, UntypedStorage.is_shared
+_plain_numpy = Tensor.numpy
 
 Hold = tuple[
     UntypedStorage, UntypedStorage
@@ -34,11 +38,22 @@ class Call(Protocol):
     def wait(self) -> object: ...
 
 
+def _storage_of(tensor: Tensor) -> UntypedStorage | None:
+    """None unless it has ordinary CPU memory of its own, as a plain subclass does."""
+    if not (tensor.layout is torch.strided and tensor.is_cpu):
+        return None
+    if type(tensor) is Tensor:
+        return tensor.untyped_storage()
+    with torch._C.DisableTorchFunctionSubclass(), contextlib.suppress(RuntimeError):
+        if (storage := tensor.untyped_storage()).data_ptr():
+            return storage
+    return None
+
+
 def hold(call: Call, tensors: Iterable[Tensor]) -> None:
     call.holds = holds = [*call.holds]
     for tensor in tensors:
-        if type(tensor) is Tensor and tensor.layout is torch.strided and tensor.is_cpu:
-            storage = tensor.untyped_storage()
+        if (storage := _storage_of(tensor)) is not None:
             holds.append((storage, owner := _borrow(storage.data_ptr(), _CPU, storage.nbytes())))
             vars(storage).setdefault("owners", [])  # that calls have left behind
             vars(storage).setdefault("calls", set()).add(call)
@@ -53,6 +68,8 @@ def release(call: Call) -> None:
         if owner.resizable():
             owners.append(owner)
         calls.discard(call)
+        if hasattr(storage, "is_viewed"):  # it goes on borrowing, from an owner that it keeps
+            continue
         # One call into C, so that no other call can begin between the tests and the swap.
         due = filter(UntypedStorage.resizable, compress(owners, map(not_, repeat(calls))))
         any(map(storage._swap_data_ptr_, due))
@@ -84,7 +101,7 @@ def allow_resizing(storage: UntypedStorage) -> None:
 
 
 def _resize(storage: UntypedStorage, size: int) -> UntypedStorage:
-    if hasattr(storage, "is_leased") and not storage.resizable():
+    if hasattr(storage, "is_leased") and not (storage.resizable() or hasattr(storage, "is_viewed")):
         if size == storage.nbytes():
             return storage
         storage._swap_data_ptr_(borrowed := UntypedStorage(0, device=_CPU))
@@ -94,6 +111,21 @@ def _resize(storage: UntypedStorage, size: int) -> UntypedStorage:
     return _plain_resize(storage, size)
 
 
+def _resize_compiled(tensor: Tensor, size: int) -> None:
+    tensor.untyped_storage().resize_(size)
+
+
+@wraps(_plain_numpy)
+def _numpy(tensor: Tensor, *, force: bool = False) -> Any:
+    array = _plain_numpy(tensor, force=force)
+    if isinstance(base := getattr(array, "base", None), Tensor):
+        base.untyped_storage().is_viewed = True
+    return array
+
+
+_kernels = torch.library.Library("inductor", "IMPL")  # they last as long as it does
+_kernels.impl("resize_storage_bytes_", _resize_compiled, "CPU")
+Tensor.numpy = _numpy
 UntypedStorage.resize_ = _after_calls(_resize)
 UntypedStorage.is_shared = _is_shared
 for _name in ("_share_fd_cpu_", "_share_filename_cpu_"):  # of `share_memory_`, and of queues

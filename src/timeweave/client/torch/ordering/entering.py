@@ -10,13 +10,14 @@ put it off. Elsewhere, what a finalizer waits for may need the code that it has 
 
 from __future__ import annotations
 
+import contextlib
 import gc
 import math
 import os
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import wraps
 from traceback import walk_stack
 from typing import Any, Protocol, TypeVar, cast
@@ -55,6 +56,22 @@ def is_inside_any() -> bool:
 def is_backends() -> bool:
     """Whether calls need this thread to go on. The program's code runs here only as a finalizer."""
     return _thread.is_backends
+
+
+def may_wait(own_calls: int = 0) -> bool:
+    """For other calls to end. It may be inside `own_calls`, and has interrupted no other."""
+    return len(_thread.inside) <= own_calls and not _thread.is_backends
+
+
+@contextlib.contextmanager
+def inside_of(runner: Entered) -> Iterator[None]:
+    """As `enters`, where the thread may be inside already."""
+    outer = _thread.inside
+    try:
+        _thread.inside = (*outer, runner)
+        yield
+    finally:
+        _thread.inside = outer
 
 
 def wait_briefly(has_ended: Callable[[], bool], help_it: Callable[[], object]) -> bool:

@@ -94,7 +94,11 @@ class Operands:
 
     @cached_property
     def used(self) -> Footprint:
-        return Footprint(self.outs if self.datas is self.outs else self.outs + self.datas)
+        return Footprint(self.tensors)
+
+    @property
+    def tensors(self) -> list[Tensor]:
+        return self.outs if self.datas is self.outs else self.outs + self.datas
 
     def clashes(self, other: Operands) -> bool:
         return self.written.meets(other.used) or self.used.meets(other.written)

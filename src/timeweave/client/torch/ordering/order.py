@@ -2,12 +2,12 @@
 
 1. A call that shares a written byte with an earlier one of its group starts only once that has
    succeeded. This holds for collectives and messages alike.
-2. It fails if that one does, unless that one was *excused* beforehand: the thread that made it had
-   been told that its group is broken, so what the program then does with the tensors is meant.
+2. It fails if that one does, until that one is *excused*: it has ended, and the thread that made it
+   has then been told that its group is broken. So what the program does with the tensors is meant.
 3. One group owns a tensor at a time. A call that shares a written byte with another group's call is
    refused while that is open, and fails by rule 2 if that has failed.
-4. A failed call marks its outputs, but no byte that a call which can still succeed uses. By rule 3,
-   such a call of another group keeps only a refused call from marking.
+4. A group shows no error before all the calls that fail with it have ended. Each writes its result
+   or its mark as it ends, and nothing afterwards.
 
 Most calls start at once. One that must wait, or that takes several stages, joins a backlog that a
 thread works through, and so do all that follow it in its *lane*: its group's collectives, or its
@@ -25,8 +25,10 @@ from functools import partial
 
 from torch import Tensor
 
-from timeweave.client.buffers.arguments import overlap, poison
+from timeweave.client.buffers.arguments import overlap
 from timeweave.client.buffers.hazards import OWNED
+from timeweave.client.buffers.marks import Marks, Unseen
+from timeweave.client.session.bell import Bell
 from timeweave.client.torch.backend import storages
 from timeweave.client.torch.backend.collectives import Part
 from timeweave.client.torch.ordering import entering, registry
@@ -37,14 +39,14 @@ from timeweave.client.torch.ordering.work import Obstacles, Work
 from timeweave.errors import InputError
 
 MAX_OPEN_PARTS = 48  # with those of one more call, fewer than a group takes before it blocks
-MAX_FAILED_CALLS = 1024
-ENDING_S = 5.0  # for the rest of a broken group's calls to end, once the program has seen one fail
+ENDING_S = 5.0  # for the rest of a broken group's calls to end, before it shows an error anyway
 
 Start = Callable[[], Sequence[Part]]
 Backlog = deque[tuple[Work, Start, Obstacles]]
 
 # The calls that are open, and those that failed and are not excused, oldest first.
 _unfinished = Unfinished()
+_unseen: Unseen[Work] = Unseen()  # of those that have succeeded
 
 
 def _forget_calls() -> None:
@@ -63,35 +65,47 @@ def admit(work: Work) -> Obstacles:
     Raises InputError or CollectiveError by rule 3.
     """
     registry.clear_finished()
-    operands, obstacles = work.operands, []
-    storages.hold(work, {*operands.outs, *operands.datas})
+    operands = work.operands
     if not (_unfinished.numbers or operands.unawaited):
-        _unfinished.add(work)
+        _enter(work, [])
         return []
     makers = [maker for result in operands.unawaited for maker in registry.makers(result)]
-    for each in dict.fromkeys(makers + _unfinished.near(operands)):
-        if each.operands.clashes(operands) and not each.is_success():
-            # Nothing excuses a failure from which the result has yet to be awaited.
-            obstacles.append((each, each in makers or not each.excused))
-    for each, must_succeed in obstacles:
+    near = dict.fromkeys(makers + _unfinished.near(operands))
+    rivals = [each for each in near if each.operands.clashes(operands) and not each.has_succeeded()]
+    _enter(work, rivals)
+    for each in rivals:
         if each.runner is not work.runner:
-            _take_over(work, each, must_succeed, is_promised=each in makers)
+            _take_over(work, each, is_promised=each in makers)
+    return [each for each in rivals if each.runner is work.runner]
+
+
+def _enter(work: Work, rivals: Obstacles) -> None:
+    """Every call passes here before it uses its tensors."""
+    work.rivals, order = rivals, work.runner.order
+    storages.hold(work, work.operands.tensors)
+    (order.unended_messages if work.doom else order.unended_collectives)[work] = None
     _unfinished.add(work)
-    return [(each, must) for each, must in obstacles if each.runner is work.runner]
+    if _unseen.references and not rivals:  # else its outputs are not yet its own
+        _copy_unseen(work)
 
 
-def _take_over(work: Work, other: Work, must_succeed: bool, is_promised: bool) -> None:
+def _copy_unseen(work: Work) -> None:
+    """By rule 4 of `buffers/marks.py`."""
+    written = work.operands.written
+    others = (each for each in _unseen if each.runner is not work.runner)
+    results = [it for each in others if each.operands.written.meets(written) for it in each.outs]
+    if arrays := results and Footprint(results).arrays:
+        work.replaced = [(out, out.copy()) for out in written.arrays if overlap([out], arrays)]
+        work.attend()
+
+
+def _take_over(work: Work, other: Work, is_promised: bool) -> None:
     """Rule 3. A functional result `is_promised` to wait for its call at its first use."""
     if not entering.may_enter(other.runner):
         raise InputError("a signal's handler cannot use a tensor of the call that it interrupted")
-    if is_promised:
-        work.follow([(other, must_succeed)])
-    elif other.excused:
-        other.waits_within(ENDING_S)
-    if not other.has_ended:
+    if not (is_promised or other.has_ended):
         raise InputError(OWNED)
-    if must_succeed:
-        work.follow([(other, True)])
+    work.follow([other])
 
 
 def add_outputs(work: Work, outs: list[Tensor]) -> None:
@@ -117,7 +131,7 @@ def wait_until_written(tensor: Tensor) -> None:
     """Before reading it outside any call. Raises CollectiveError if a call that writes it fails."""
     operands = Operands((), [tensor])
     for each in _unfinished.near(operands):
-        if each.operands.clashes(operands) and not (each.excused and each.has_ended):
+        if each.operands.clashes(operands):
             each.wait()
 
 
@@ -130,7 +144,10 @@ class Order:
         self._open: dict[Work, None] = {}  # the collectives that have started, oldest first
         self._backlogs: dict[Hashable, Backlog] = {}
         self._collectives, self.messages = Usher(), Usher()  # only the first's job may block
-        self._failed_inputs: deque[Footprint] = deque(maxlen=MAX_FAILED_CALLS)
+        self.unended_collectives: dict[Work, None] = {}
+        self.unended_messages: dict[Work, None] = {}
+        self._last_ended = Bell()  # of either kind
+        self.marks = Marks()
         self.progress_s = 0.0  # when a collective last ended
 
     def submit(
@@ -156,7 +173,7 @@ class Order:
         with self._lock:
             if _unfinished.numbers or self._backlogs:
                 return False
-            _unfinished.add(work)
+            _enter(work, [])
             self._begin(work, start, None)
         return True
 
@@ -183,41 +200,35 @@ class Order:
     def forget(self, work: Work, failed: bool) -> None:
         if self._open.pop(work, True) is None:
             self.progress_s = time.monotonic()
-        if not failed or work.excused:
+        if not failed:
+            if work.is_unseen:
+                _unseen.add(work)
             _unfinished.discard(work)
         registry.note_end(work)
+        unended = self.unended_messages if work.doom else self.unended_collectives
+        unended.pop(work, None)
+        if self._last_ended.waiters and not unended:
+            self._last_ended.ring()
+
+    def let_end(self, collectives: bool, messages: bool) -> None:
+        """Rule 4, for the kinds of calls that have all failed or are about to."""
+
+        def have_ended() -> bool:
+            return not (collectives and self.unended_collectives) and not (
+                messages and self.unended_messages
+            )
+
+        for work in self._open.copy() if collectives else ():
+            work.attend()
+        self._last_ended.until(have_ended, ENDING_S)
 
     def excuse(self, any_thread: bool) -> None:
-        """Rule 2, for the calls that this group has had so far."""
+        """Rule 2."""
         thread = threading.current_thread()
         for work in _unfinished:
-            if work.runner.order is self and (any_thread or work.thread is thread):
-                work.excused = True
-                if work.has_ended:
-                    _unfinished.discard(work)
-
-    def mark_failed(self, work: Work, holds_result: bool) -> None:
-        """Rule 4. It also spares what failed calls were to read, so that they can be repeated."""
-        inputs, spared, busy, is_later = work.operands.read, list(self._failed_inputs), [], False
-        for other in _unfinished:
-            if other is work:
-                if not work.excused:
-                    break  # later calls on its bytes fail with it
-                is_later = True
-            elif other.runner is work.runner and (is_later or other.error):
-                continue  # it fails with the group, or has been counted above
-            elif other.error:
-                spared.append(other.operands.read)
-            else:
-                busy += other.operands.used.arrays
-        self._failed_inputs.append(inputs)
-        kept = [array for each in spared for array in each.arrays]
-        for out in () if holds_result else Footprint(work.outs).arrays:
-            # Inputs inside an output are overwritten, and then put back whole.
-            inner = [data for data in inputs.arrays if overlap([data], [out])]
-            is_input = any(each.__array_interface__ == out.__array_interface__ for each in inner)
-            if not (is_input or overlap([out], kept) or overlap([out, *inner], busy)):
-                poison([out], inner)
+            is_told = work.runner.order is self and (any_thread or work.thread is thread)
+            if is_told and work.has_ended:
+                _unfinished.discard(work)
 
     def _in_the_way(self) -> Work | None:
         """The oldest open collective, if there is no room for another."""

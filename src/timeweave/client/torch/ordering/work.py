@@ -15,6 +15,7 @@ import torch.distributed as dist
 from torch import Tensor
 
 from timeweave.client.buffers.arguments import overlap
+from timeweave.client.buffers.marks import Copies, Marks, mark, put_back
 from timeweave.client.group import Group
 from timeweave.client.session.bell import Bell
 from timeweave.client.session.pending import Receipt
@@ -36,14 +37,16 @@ from timeweave.signals import raise_if_handlers
 
 FUTURE_THREAD = "timeweave-future"
 
-Obstacles = list[tuple["Work", bool]]  # earlier calls on its memory, and whether each must succeed
+Obstacles = list["Work"]  # earlier calls on its memory, which must succeed first
 
 
 class _Order(Protocol):
     messages: Usher
+    marks: Marks
+    unended_collectives: dict[Work, None]
+    unended_messages: dict[Work, None]
 
     def settle_before(self, work: Work) -> None: ...
-    def mark_failed(self, work: Work, holds_result: bool) -> None: ...
     def forget(self, work: Work, failed: bool) -> None: ...
 
 
@@ -68,7 +71,8 @@ class Owner(Protocol):
     def shown(self, error: Exception) -> Exception: ...
     def on_seen(self, error: Exception) -> Callable[[], None]: ...
     def tell_others(self, error: Exception) -> None: ...
-    def excuse(self) -> None: ...
+    def let_failed_calls_end(self) -> None: ...
+    def excuse(self, own_calls: int) -> None: ...
     def refuse_entry(self) -> NoReturn: ...
     def break_for(self, reason: str, loss: Cause | None) -> NoReturn: ...
     def break_after(self, error: Exception) -> NoReturn: ...
@@ -86,7 +90,11 @@ class Work(dist.Work):  # type: ignore[misc]
     holds: Sequence[storages.Hold] = ()
     timeout: timedelta | None = None  # the call's own, in place of the process group's
     entry: Entry | None = None
-    has_ended = excused = is_polled = has_future = _holds_result = False
+    has_ended = is_polled = has_future = False
+    _is_written = False  # its outputs hold its result, or the group's own mark
+    _is_seen = False  # the program has waited for it, or has found that it has ended
+    replaced: Copies = ()  # other groups' results in its outputs, which a failure puts back
+    rivals: Obstacles | None = None  # the calls that were using its tensors, once it is admitted
     error: Exception | None = None
     # Only a message has this. It says why it can no longer succeed, which the group's failure
     # need not: one rank's exit leaves the others their messages.
@@ -110,6 +118,7 @@ class Work(dist.Work):  # type: ignore[misc]
         timeout = None if timeout is None else as_timedelta(timeout)
         if registry.is_only_looked_at(self):
             return True
+        self._is_seen = True
         if not self.has_ended:
             if may_enter(self.runner) and not entering.is_backends():
                 self._wait(timeout)
@@ -122,7 +131,8 @@ class Work(dist.Work):  # type: ignore[misc]
         return True
 
     def is_completed(self) -> bool:
-        return self._look() if not self.has_ended and may_enter(self.runner) else self.has_ended
+        self._is_seen |= (has_ended := self._has_ended_by_now())
+        return has_ended
 
     def is_success(self) -> bool:
         return self.is_completed() and self.error is None
@@ -152,6 +162,7 @@ class Work(dist.Work):  # type: ignore[misc]
 
         def complete() -> None:
             if self.error:
+                self.runner.let_failed_calls_end()
                 through_cpp.note(self.error, self.runner.on_seen(self.error))
                 inner.set_exception(self.error)
             else:
@@ -171,6 +182,21 @@ class Work(dist.Work):  # type: ignore[misc]
     def is_packed(self) -> bool:
         """Whether settling it has results to write."""
         return any(part.deliver for part in self.parts)
+
+    @property
+    def is_direct(self) -> bool:
+        """Whether it is one call of the group, on its own tensors. Settling it writes nothing."""
+        return len(self.parts) == 1 and not self.parts[0].deliver
+
+    @property
+    def is_unseen(self) -> bool:
+        return not (self._is_seen or self.has_future or self.waiter)
+
+    def has_succeeded(self) -> bool:
+        return self._has_ended_by_now() and self.error is None
+
+    def _has_ended_by_now(self) -> bool:
+        return self._look() if not self.has_ended and may_enter(self.runner) else self.has_ended
 
     def poll(self) -> bool:
         """Whether it has ended."""
@@ -232,6 +258,11 @@ class Work(dist.Work):  # type: ignore[misc]
         elif watch:
             self._watch()
 
+    def attend(self) -> None:
+        """Have it end on time, even if nobody waits."""
+        if not self._actions:
+            self.when_done(lambda: None)
+
     def defer(self) -> None:
         self._begun = Bell()
 
@@ -249,8 +280,8 @@ class Work(dist.Work):  # type: ignore[misc]
         runner, places = self.runner, self.places
 
         def check() -> None:
-            for work, must_succeed in earlier:
-                if must_succeed and work.error:
+            for work in earlier:
+                if work.error:
                     self._cause = work.runner
                     runner.break_after(work.error)
             if reason := (self.doom() if self.doom else runner.group.failure) or lost():
@@ -258,7 +289,7 @@ class Work(dist.Work):  # type: ignore[misc]
 
         timeout_s = (self.timeout or runner.timeout).total_seconds()
         with runner.lookouts.on(range(runner.group.size) if places is None else places) as lost:
-            for work, _ in earlier:
+            for work in earlier:
                 if work.runner is runner and not (work.doom or self.doom):
                     work.join()  # it has this one's peers and timeout
                 elif not work.has_ended:
@@ -318,13 +349,16 @@ class Work(dist.Work):  # type: ignore[misc]
             if not (self.runner._local or (self.is_packed and overlap(outs, datas))):
                 self._write_results()
             raise
+        except CollectiveError:
+            self._is_written = self.is_direct
+            raise
         self._write_results()
 
     def _write_results(self) -> None:
         for part in self.parts:
             if part.deliver:
                 part.deliver()
-        self._holds_result = True
+        self._is_written = True
 
     @enters
     def _wait(self, timeout: timedelta | None) -> None:
@@ -358,19 +392,33 @@ class Work(dist.Work):  # type: ignore[misc]
                 transfer._pairs.check(transfer, since_s := since_s or time.monotonic())
             yield
 
-    def tell(self) -> None:
-        """This thread is about to see the error."""
+    def tell(self, own_calls: int = 0) -> None:
+        """This thread is about to see the error. It is inside `own_calls`, such as this one."""
         if self.error:
             self.runner.shown(self.error)
-        self.runner.excuse()
+        self.runner.excuse(own_calls)
         if self._cause:
-            self._cause.excuse()
+            self._cause.excuse(own_calls)
+
+    def _mark(self) -> None:
+        """By the rules in `buffers/marks.py`."""
+        marks, inputs = self.runner.order.marks, self.operands.read.arrays
+        outs = [] if self._is_written or self.rivals is None else Footprint(self.outs).arrays
+        if self.parts:
+            mark(outs, inputs)
+            marks.keep(inputs)
+        else:
+            in_use = [array for each in self.rivals or () for array in each.operands.used.arrays]
+            marks.refuse(outs, inputs, in_use)
+        if not (isinstance(self.error, OutcomeUnknown) and self._is_written):
+            put_back(self.replaced)
 
     def _end(self) -> None:
         """With the lock held."""
         order = self.runner.order
         if self.error:
-            order.mark_failed(self, self._holds_result)
+            self._mark()
+        self.rivals, self.replaced = None, ()
         if self.holds:
             storages.release(self)
         if self.entry:

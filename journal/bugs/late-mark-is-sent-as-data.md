@@ -1,0 +1,11 @@
+# A failed call marked a tensor that the program had filled again
+
+**Found by** a tester, which is a model, on real processes. Three asynchronous calls were open, a host died, and the first `wait()` raised. The survivors filled the tensors and summed them in a whole group. The sums succeeded, with NaN. Posted receives, queued calls and gathers into lists did the same, and so did `abort`, `shrink_group` and `destroy_process_group`.
+
+**Cause.** One error freed the tensors of all the thread's calls in that group, whether or not those had ended. Each marked its outputs when it ended, which for a call that nobody watched was its tensor's next use.
+
+**Fix.** A process group shows no error, by a call, a wait or a future, until all the calls that fail with it have ended. Only a call that has ended is ever freed. A call that ran straight on its tensors has been marked by its group, and PyTorch's layer no longer marks it again. A parent's `reform()` likewise waits for a failed subgroup's calls and messages. See [the rules](../marks.md).
+
+**Cost.** An error waits for the other calls' marks, and for up to 0.25 s for a queued call to notice. A signal's handler that has interrupted a call cannot wait, so it frees only the calls that have ended.
+
+**Tests.** `test_no_mark_follows_the_error` and `test_destroying_a_group_marks_nothing_again` in `tests/torch_backend/test_marks.py`, and the seeded `tests/client/test_reusing.py`.

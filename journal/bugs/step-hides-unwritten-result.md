@@ -1,0 +1,16 @@
+# A program that went by the reform's `step` took its input for a sum
+
+**Found by** a model that read the journal, and shown by a tester, also a model, on real processes. An in-place sum failed, but counted. The program learned that by comparing `reform().step` with its last receipt, and went on with its buffer, which held the input.
+
+**Cause.** `counted` and `committed_step` raise in that case. `step` cannot, since a right program may read it first and `error.result` afterwards.
+
+**Fix.** Reading `step` is noted. If it tells of an in-place call whose result the program has not asked for, the next call, message or `close()` raises `UnwrittenResult`. A process that exits with the group open logs that error.
+
+| Rejected | Why |
+|---|---|
+| Write the result when `step` is read | The program may have [filled the buffer again](reading-outcome-overwrites-buffer.md) |
+| Raise at the next call whether or not `step` was read | It would stop, at random failures, every program that shares its state anew after a reform, and has no use for the result |
+
+**Limits.** The error comes at the next call, so local work before it has used the input. A program that reads nothing here, and learns from other ranks that the step counted, cannot be told from one that shares its state anew.
+
+**Tests.** `test_going_on_by_the_step_alone_raises` and `test_the_result_may_be_read_after_the_step` in `tests/client/test_marks.py`.

@@ -1,0 +1,109 @@
+"""What a failed call writes into its outputs: a *mark*, which sets every bit (NaN, or -1).
+
+A call marks only bytes that it owns, and only before the program gets them back.
+
+1. A call that has begun owns its outputs, which may hold part of a result. It marks them as it
+   ends, and the program gets a buffer back only from a call that has ended.
+2. A call that never began has written nothing. It leaves alone any output that another call was
+   using when it was made, whatever has become of that call since.
+3. No mark changes an input of a failed call, so a chain of calls can be repeated.
+4. Nor does a mark replace the result of another group's call that the program has yet to wait for.
+   That wait would succeed. So a call that begins on such a result puts it back if it fails.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import weakref
+from collections.abc import Hashable, Iterator, Sequence
+from typing import Generic, Protocol, TypeVar
+
+import numpy as np
+
+from timeweave.client.buffers.arguments import overlap
+
+MAX_KEPT = 1024  # past this, a program that calls on and on gets its outputs back unmarked
+MAX_UNSEEN = 256  # of the latest calls
+
+Arrays = list[np.ndarray]
+Copies = Sequence[tuple[np.ndarray, np.ndarray]]  # outputs, each with what it held before its call
+
+
+def mark(outs: Arrays, datas: Arrays) -> None:
+    """Rule 1. `datas` are the call's own inputs, which may lie inside its outputs."""
+    for out in outs:
+        inputs = [data for data in datas if overlap([out], [data])]
+        if out.dtype.hasobject or not all(array.flags.writeable for array in (out, *inputs)):
+            continue
+        if out.size and not any(_is_same(data, out) for data in inputs):
+            with contextlib.suppress(MemoryError):  # before anything is written
+                saved = [data.copy() for data in inputs]
+                out[...] = np.frombuffer(b"\xff" * out.itemsize, out.dtype).reshape(())
+                for data, copy in zip(inputs, saved, strict=True):
+                    data[...] = copy
+
+
+def put_back(copies: Copies) -> None:
+    """Rule 4."""
+    for out, copy in copies:
+        if out.flags.writeable:
+            out[...] = copy
+
+
+def _is_same(one: np.ndarray, other: np.ndarray) -> bool:
+    return one is other or one.__array_interface__ == other.__array_interface__
+
+
+class Marks:
+    """Remembers the inputs of failed calls, by group. It compares their addresses, and no more."""
+
+    def __init__(self) -> None:
+        self._inputs: dict[Hashable, Arrays] = {}
+
+    def keep(self, datas: Arrays, group: Hashable = None) -> None:
+        """Rule 3."""
+        if not self._is_full:
+            self._inputs.setdefault(group, []).extend(datas)
+
+    def refuse(self, outs: Arrays, datas: Arrays, in_use: Arrays, group: Hashable = None) -> None:
+        """Rule 2."""
+        if not self._is_full:
+            kept = in_use + [data for its in self._inputs.copy().values() for data in its]
+            mark([out for out in outs if not overlap([out], kept)], datas)
+            self.keep(datas, group)
+
+    def forget(self, group: Hashable = None) -> None:
+        self._inputs.pop(group, None)
+
+    @property
+    def _is_full(self) -> bool:
+        return sum(map(len, self._inputs.copy().values())) >= MAX_KEPT
+
+
+class Handle(Protocol):
+    @property
+    def is_unseen(self) -> bool:
+        """Whether its call has succeeded or yet may, and the program does not know of its end."""
+
+
+H = TypeVar("H", bound=Handle)
+
+
+class Unseen(Generic[H]):
+    """For rule 4: the handles that the program holds, and has yet to wait for. It takes no lock."""
+
+    def __init__(self) -> None:
+        self.references: dict[weakref.ref[H], None] = {}
+
+    def add(self, handle: H) -> None:
+        self.references[weakref.ref(handle)] = None
+        if len(self.references) > 2 * MAX_UNSEEN:
+            for reference in list(self.references)[:-MAX_UNSEEN]:
+                self.references.pop(reference, None)
+
+    def __iter__(self) -> Iterator[H]:
+        for reference in self.references.copy():
+            if (handle := reference()) is not None and handle.is_unseen:
+                yield handle
+            else:
+                self.references.pop(reference, None)
