@@ -7,6 +7,7 @@ Its losses are the same, bit for bit, whichever hosts are lost. To see that on a
 """
 
 import argparse
+import uuid
 from pathlib import Path
 
 import torch
@@ -56,6 +57,10 @@ def build(options, generator):
     return model, torch.optim.AdamW(model.parameters(), 1e-3)
 
 
+def step_of(folder_name):
+    return int(folder_name.partition("-")[0])
+
+
 def train(job, options):
     rank = dist.get_rank()
     data = torch.Generator().manual_seed(rank)
@@ -67,26 +72,35 @@ def train(job, options):
         generators = {"data": data.get_state(), "dropout": torch.get_rng_state()}
         return {"weights": weights, "moments": moments, f"rank {rank}": [own, generators]}
 
-    def save(folder):
-        if not (folder / ".metadata").exists():  # else this step is being made again
-            checkpoint.save(contents(), checkpoint_id=folder)
+    def latest():
+        """The last whole checkpoint, as rank 0 sees it, and a name that nobody has used."""
+        whole = [path.parent.name for path in options.checkpoints.glob("*/.metadata")]
+        found = [max(whole, key=step_of, default="0"), uuid.uuid4().hex]
+        dist.broadcast_object_list(found)
+        return found
+
+    def save(step):
+        """Each try has a folder of its own, so no old rank or launch can spoil a whole one."""
+        name, new = latest()
+        if step_of(name) < step:  # else this step is being made again
+            checkpoint.save(contents(), checkpoint_id=options.checkpoints / f"{step}-{new}")
 
     def restore():
         """As the launch begins, and if both copies of a shard are lost."""
-        saved = [int(path.parent.name) for path in options.checkpoints.glob("*/.metadata")]
-        if not saved:
+        name, _ = latest()
+        if not step_of(name):
             return None
-        checkpoint.load(values := contents(), checkpoint_id=options.checkpoints / str(max(saved)))
+        checkpoint.load(values := contents(), checkpoint_id=options.checkpoints / name)
         weights, moments, (own, generators) = values.values()
         set_state_dict(model, optimizer, model_state_dict=weights | own, optim_state_dict=moments)
         data.set_state(generators["data"])
         torch.set_rng_state(generators["dropout"])
-        return max(saved)
+        return step_of(name)
 
     state = {"model": model, "optimizer": optimizer, "data": data}
     for step in job.steps(options.steps, sharded=state, restore=options.checkpoints and restore):
         if options.checkpoints and step.number and step.number % options.every == 0:
-            save(options.checkpoints / str(step.number))
+            save(step.number)
         x = torch.randn(options.tokens, options.width, generator=data)
         loss = (model(x) - x.roll(1, 1)).square().mean()
         loss.backward()

@@ -454,8 +454,8 @@ def counter_that_matters_later(job):
     """No check can see it, so a trial must at least leave it alone."""
 
     def habit(model, name):
-        scale(model, lambda: counts[0] // 9)
-        return lambda number: counts.__setitem__(0, counts[0] + 1)
+        scale(model, lambda: counts.qsize() // 9)
+        return counts.put
 
-    counts = [0]
+    counts = queue.Queue()
     train(job, [habit])

@@ -41,7 +41,7 @@ def let_the_cpu_stand_for_a_gpu():
     CudaRNGStatesTracker.fork = lambda *_: contextlib.nullcontext()
 
 
-def train(job, is_distributed, dtype):
+def train(job, is_distributed, dtype, passes=1):
     let_the_cpu_stand_for_a_gpu()
     parallel_state.initialize_model_parallel()
     torch.manual_seed(0)
@@ -68,13 +68,15 @@ def train(job, is_distributed, dtype):
     mask = torch.ones(1, 1, LENGTH, LENGTH).triu(1).bool()
     replicated = {"model": model, "schedule": schedule}
     for step in job.steps(STEPS, replicated=replicated, sharded={"optimizer": optimizer}):
-        model.zero_grad_buffer()
-        optimizer.zero_grad()
+        if step % passes == 0:
+            model.zero_grad_buffer()
+            optimizer.zero_grad()
         tokens = torch.randint(32, (2, LENGTH))
         (loss := model(tokens, places, mask).float().square().mean()).backward()
-        finalize_model_grads([model])
-        assert optimizer.step()[0]
-        schedule.step(1)
+        if step % passes == passes - 1:
+            finalize_model_grads([model])
+            assert optimizer.step()[0]
+            schedule.step(1)
         report(step, loss, model)
 
 
@@ -83,4 +85,5 @@ def distributed_optimizer(job):
 
 
 def plain_optimizer(job):
-    train(job, False, torch.float32)
+    """Its gradients add up over several steps, outside `grad`."""
+    train(job, False, torch.float32, passes=4)

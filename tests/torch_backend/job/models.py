@@ -111,7 +111,11 @@ def accumulates(job, norm=nn.LayerNorm, **options):
     optimizer = torch.optim.AdamW(model.parameters(), 0.01)
     for step in job.steps(STEPS, replicated={"model": layers, "optimizer": optimizer}):
         is_last = step % 3 == 2
-        with contextlib.nullcontext() if is_last or model.static_graph else model.no_sync():
+        with (
+            contextlib.nullcontext()
+            if is_last or (model.static_graph and not step)
+            else model.no_sync()
+        ):
             model(torch.randn(6, 8)).square().mean().backward()
         if is_last:
             optimizer.step()

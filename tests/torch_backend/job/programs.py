@@ -236,6 +236,13 @@ def checks_once():
             assert torch.are_deterministic_algorithms_enabled() == (step <= 4)
 
 
+def checks_once_and_asks_for_the_same_itself():
+    with Job(check="once") as job:
+        torch.use_deterministic_algorithms(True, warn_only=True)
+        for _ in count(job, trial_steps=[4]):
+            assert torch.are_deterministic_algorithms_enabled()
+
+
 def never_checks():
     with Job(check="never") as job:
         named, unnamed = [], []
@@ -351,3 +358,14 @@ def loses_both_copies(job):
             if step == 26 and is_again and is_first_time("failure"):
                 dist.group.WORLD.timeweave.abort("a test")
     say("again", is_again)
+
+
+def names_only_replicas(job):
+    """Each rank's generator is its own. Two hosts that keep each other's shards are lost."""
+    total = torch.zeros(2)
+    torch.manual_seed(dist.get_rank())
+    for step in job.steps(STEPS, replicated={"total": total}):
+        dist.all_reduce(term := torch.rand(2))
+        report(step, total.add_(term))
+        if step == 6 and "plain" not in run.name:
+            die_together(HOST in "ac")

@@ -10,6 +10,7 @@ from contextlib import contextmanager
 import pytest
 
 from tests.docs.pages import printed
+from tests.open_bugs import still_open
 from tests.torch_backend.job.launches import MARKS, assert_same_bits, launch
 from tests.torch_backend.test_backend import EXAMPLES, run
 from tests.waiting import eventually
@@ -123,3 +124,34 @@ def test_a_job_that_cannot_reform_raises_long_before_its_process_groups_timeout(
         with bed.launch(command, hosts=list("abc"), stderr=errors) as launched:
             assert launched.wait(300)[0] == 1
     assert "CollectiveError" in (tmp_path / "errors").read_text()
+
+
+@pytest.fixture(scope="module")
+def moved(bed, tmp_path_factory):
+    folder, names = (
+        tmp_path_factory.mktemp("moved"),
+        ["effects:keeps_variables_through_a_drain:job"],
+    )
+    with ThreadPoolExecutor() as pool:
+        outputs = pool.submit(launch, bed, folder, names, 2, spares=1)
+        eventually(lambda: (folder / "drain now").exists() or outputs.done(), 400)
+        with drained(bed, "a"):
+            (folder / "drained").touch()
+            return outputs.result()[names[0]]
+
+
+def test_a_move_keeps_unnamed_variables_and_lets_a_background_save_end(moved):
+    assert moved.lines("kept") == ["True True True"] * 2 and moved.lines("uploaded"), moved
+
+
+@still_open("a move is a resume, which repeats a step to check it", "repeated", AssertionError)
+def test_a_move_repeats_no_step(moved):
+    made = moved.lines("step")
+    assert made and len(made) == len(set(made)), "steps were repeated" if made else moved
+
+
+def test_a_job_of_replicas_outlives_two_hosts_that_keep_each_others_shards(bed, tmp_path):
+    names = [f"programs:names_only_replicas:{way}" for way in ("plain", "job")]
+    plain, struck = launch(bed, tmp_path, names, ranks=4, spares=2).values()
+    assert_same_bits(struck, plain)
+    assert struck.codes == [-9, 0, -9, 0, 0, 0]

@@ -40,6 +40,7 @@ WITH_NONE = (
     "holds_a_port:job:trial=4",
     "reads_a_file_that_it_opened_first:own:crash=7",
     "checks_once:own:crash=2:crash=8",
+    "checks_once_and_asks_for_the_same_itself:own",
     "never_checks:own:crash=7",
     "gets_signals:own",
     "restores_unequal_checkpoints:job",
@@ -152,6 +153,10 @@ def test_a_spares_setup_draws_what_the_lost_ranks_drew(ran):
 )
 def test_a_program_beside_its_trial_or_with_fewer_checks(ran, case):
     assert_ends_well(ran, case)
+
+
+def test_the_programs_own_wish_for_determinism_outlasts_the_trial(ran):
+    assert_ends_well(ran, "checks_once_and_asks_for_the_same_itself")
 
 
 def test_each_signal_reaches_the_worker_once(ran):

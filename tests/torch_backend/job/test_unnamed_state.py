@@ -42,8 +42,9 @@ def test_unnamed_state_stops_a_job_in_its_first_steps_with_no_fault(outputs, cas
     assert max((int(it.split()[0]) for it in output.steps), default=0) <= 4
 
 
-def test_a_trial_leaves_the_running_program_alone(outputs):
-    calm, plain = outputs[f"{UNSEEN}:job"], outputs[f"{UNSEEN}:plain"]
+@pytest.mark.parametrize("way", ["job", "job:trial=4"])
+def test_state_that_matters_only_later_stops_no_healthy_job(outputs, way):
+    calm, plain = outputs[f"{UNSEEN}:{way}"], outputs[f"{UNSEEN}:plain"]
     assert calm.lines("step") == plain.lines("step") != []
 
 

@@ -463,6 +463,65 @@ class Accumulates(Trainer):
 
 
 @carried
+class AccumulatesInAParameterOfNoModule(Accumulates):
+    def prepare(self):
+        self.scale = nn.Parameter(torch.ones(()))
+        self.optimizer = torch.optim.AdamW([*self.model.parameters(), self.scale], 0.1)
+
+    def named(self):
+        return super().named() | {"scale": self.scale}
+
+    def compute(self, number):
+        (self.model(torch.randn(3, 4)) * self.scale).pow(3).sum().backward()
+
+    def apply(self, number):
+        if number % 3 == 2:
+            self.optimizer.step()
+            self.optimizer.zero_grad()
+
+
+@carried
+class CountsInANumpyNumber(Trainer):
+    def prepare(self):
+        self.model.tokens = 0
+
+    def compute(self, number):
+        self.model.tokens += np.int64(3)
+        (self.model(torch.randn(3, 4)) * (self.model.tokens // 27 + 1)).pow(3).sum().backward()
+
+
+@carried
+class NamesASlicedArrayAndAnOldGenerator(Trainer):
+    def prepare(self):
+        self.data, self.generator = {}, np.random.RandomState(0)
+
+    def named(self):
+        return super().named() | {"data": self.data, "generator": self.generator}
+
+    def compute(self, number):
+        if not self.data:
+            self.data["order"] = self.generator.permutation(2 * STEPS)[::2]
+        shift = self.data["order"][number] + self.generator.rand()
+        (self.model(torch.randn(3, 4)) - shift).pow(3).sum().backward()
+
+
+class ShufflingLoader(ResumingLoader):
+    """Each new iterator draws from its generator, as does the one that a load makes."""
+
+    def __next__(self):
+        if self.state_dict() == len(self):
+            self.taken, self.batches = 0, None
+        return super().__next__() + torch.rand((), generator=self.generator)
+
+
+@carried
+class NamesALoaderButNotItsGenerator(ResumesItsLoader):
+    def prepare(self):
+        own = torch.Generator().manual_seed(0)
+        self.loader = ShufflingLoader(torch.randn(18, 4), 3, generator=own)
+
+
+@carried
 class HasFinerMomentsThanWeights(Trainer):
     def prepare(self):
         self.optimizer = torch.optim.NAdam(self.model.bfloat16().parameters())

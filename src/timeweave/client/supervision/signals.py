@@ -11,7 +11,6 @@ step in which each signal came, and a worker that makes that step again gets the
 from __future__ import annotations
 
 import _signal  # type: ignore[import-not-found]
-import mmap
 import os
 import signal
 import threading
@@ -21,6 +20,8 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from multiprocessing.connection import Connection
 from typing import Any, NoReturn
+
+from timeweave.client.supervision.messages import Board
 
 RELAYED = frozenset(
     signal.Signals[f"SIG{name}"]
@@ -61,11 +62,6 @@ def die_of(number: int) -> NoReturn:
     os._exit(128 + number)  # a container's first process outlives its own signal
 
 
-def new_step_cell() -> memoryview:
-    """One shared number: the step that the worker is making. Make it before the fork."""
-    return memoryview(mmap.mmap(-1, 8)).cast("q")
-
-
 @dataclass
 class _Got:
     """A signal. The worker has handled it in one of the steps from `first` to `last`."""
@@ -83,8 +79,8 @@ class Relay:
     default effect. Any other waits for the next worker.
     """
 
-    def __init__(self, notices: Connection, step: memoryview) -> None:
-        self._notices, self._step, self._got = notices, step, list[_Got]()
+    def __init__(self, notices: Connection, board: Board) -> None:
+        self._notices, self._board, self._got = notices, board, list[_Got]()
         self._find_worker: Callable[[], int] = lambda: 0
         self._is_spare, self._workers = True, 0
         self._before = {int(it): signal.getsignal(it) for it in RELAYED}
@@ -103,7 +99,7 @@ class Relay:
 
         Returns the signals that a worker which resumes at `step` must handle, with their steps.
         """
-        self._step[0], self._workers = LOADING, self._workers + 1
+        self._board.step, self._workers = LOADING, self._workers + 1
         self._find_worker = find_worker
         self.forget_before(step or 0)
         for it in self._got:
@@ -125,7 +121,7 @@ class Relay:
 
         Otherwise a rank would outlive a SIGTERM that had ended one of its peers a moment sooner.
         """
-        self._step[0] = LOADING
+        self._board.step = LOADING
         for number in {it.number for it in self._got}.intersection(ENDING):
             self._do_without_worker(number)
         self._got = [it for it in self._got if it.number != signal.SIGALRM]  # its timer has gone
@@ -140,7 +136,7 @@ class Relay:
         now_s = time.monotonic()
         for it in self._got:
             if it.last == LOADING or it.at_s > now_s - PASSING_S:
-                it.last = max(it.last, self._step[0])
+                it.last = max(it.last, self._board.step)
 
     def _handle(self, number: int, _: object) -> None:
         worker = self._find_worker()
@@ -150,7 +146,7 @@ class Relay:
             self._do_without_worker(number)
         # A terminal's new size means nothing to the steps.
         if number not in IGNORED_BY_DEFAULT or not worker:
-            step = self._step[0] if worker else LOADING
+            step = self._board.step if worker else LOADING
             self._got.append(_Got(number, step, step))
 
     def _do_without_worker(self, number: int) -> None:

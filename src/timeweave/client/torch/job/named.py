@@ -20,8 +20,8 @@ from timeweave.client.supervision.images import SECTIONS, Entry, Image
 from timeweave.client.torch.job import libraries, values
 from timeweave.client.torch.job.layers import Layers, address_of
 from timeweave.client.torch.job.pickling import from_bytes, to_pieces
+from timeweave.client.torch.job.search import is_variable
 from timeweave.client.torch.job.unnamed import Found, Unnamed, alive, find_objects
-from timeweave.client.torch.job.variables import is_variable
 from timeweave.errors import CollectiveError, InputError, StateError
 
 # The entries that every image has. A named thing's entry is its name in quotes.

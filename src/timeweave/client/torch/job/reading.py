@@ -45,7 +45,11 @@ class Uses:
 def of_loop(code: CodeType, offset: int) -> Uses:
     """Of one turn of the loop in which a frame stands. Empty if it stands in none."""
     flow = _Flow(code)
-    head = bisect_right(flow.offsets, offset) - 1
+    now = flow.steps[bisect_right(flow.offsets, offset) - 1]
+    # Python copies the test of a `while` to its end, and only that copy is inside the loop.
+    alike = (at for at, it in enumerate(flow.steps) if it.positions == now.positions)
+    copies = [at for at in alike if flow.steps[at].opname == now.opname]
+    head = next((at for at in copies if at in flow.reaching(at)), copies[0])
     uses = flow.uses(flow.after(head), flow.reaching(head), head)
     for inner in _inner(code):  # which only its comprehensions can be, unless they have a name
         if inner.co_name.endswith(("comp>", "<genexpr>")) and flow.makes(inner, head):
@@ -137,6 +141,8 @@ class _Flow:
         return stored
 
     def _classify(self, at: int, name: str, counters: set[str], uses: Uses) -> None:
+        if self._kind(at + 1) == "LOAD_CONST" and self._names(at + 1, is_store=False):
+            return  # only one of its keys is used, which has a name of its own
         end = self._end_of_statement(at)
         is_indexed = (self._kind(end - 1), self._kind(end)) == ("SWAP", "STORE_SUBSCR")
         if is_indexed and not self._names(end, is_store=True):  # as in `counts[key] += 1`
@@ -150,9 +156,15 @@ class _Flow:
             if self._kind(test) == "CONTAINS_OP":
                 uses.derived.add(name)
             elif self._kind(test) == "COMPARE_OP" and self.steps[test].argval in ORDERS:
-                parts = (it for it in range(max(test - 32, 0), test) if self._holds(test, it))
-                by_step = any(counters.intersection(self._names(it, False)) for it in parts)
+                parts = [it for it in range(max(test - 32, 0), test) if self._holds(test, it)]
+                is_arithmetic = not any(self._is_lookup(it) for it in parts)  # not `score(step)`
+                names = {name for it in parts for name in self._names(it, is_store=False)}
+                by_step = is_arithmetic and names & counters
                 (uses.derived if by_step else uses.carried).add(name)
+
+    def _is_lookup(self, at: int) -> bool:
+        kind = self._kind(at)
+        return kind.startswith(("CALL", "BINARY_SUBSCR")) or self.steps[at].argrepr == "[]"
 
     def _end_of_statement(self, at: int) -> int:
         later = range(at + 1, len(self.steps))

@@ -1,0 +1,163 @@
+"""Finds the variables that a loop may read, by following the names that its code uses."""
+
+from __future__ import annotations
+
+import gc
+import inspect
+import io
+import re
+import sys
+from collections import deque
+from collections.abc import Collection, Iterator
+from functools import partial
+from numbers import Number
+from types import FunctionType, MethodType, ModuleType, SimpleNamespace
+from typing import Any
+
+import numpy as np
+from torch import Tensor, nn
+from torch.utils.data.dataloader import _BaseDataLoaderIter
+
+from timeweave.client.torch.job import reading
+from timeweave.client.torch.job.places import (
+    MISSING,
+    Attribute,
+    Cell,
+    Global,
+    Item,
+    Local,
+    Place,
+    is_own,
+    own_frames,
+    read_scopes,
+)
+
+MOST_ITEMS = 64  # of a container. A larger one counts only by its length, which is cheap
+MOST_DEPTH = 6  # of objects within objects
+CALLED = {f".{it}" for it in ("__call__", "__next__", "__iter__", "__getitem__", "__enter__")}
+CONTAINERS = list, tuple, deque, set, frozenset, dict
+
+
+class Search:
+    """Follows the names that the loop uses into the program's own functions and objects."""
+
+    def __init__(self, named: Collection[Any], unchecked: Collection[str]) -> None:
+        self._seen = {id(it): it for it in named}
+        self._unchecked = {_words(it) for it in unchecked}
+        self._parts = reading.Uses(loaded=set(CALLED))  # of attributes and keys, wherever they are
+        self._shared: dict[int, reading.Uses] = {}  # by the id of a module's globals
+        self._holders: list[tuple[Place, Any, set[str]]] = []  # with the names already followed
+        self._functions: set[FunctionType] = set()
+        self._iterators: list[str] = []
+        self.places: list[Place] = []
+        self.loaded: set[str] = set()
+        frames, self._scopes = own_frames(), read_scopes()
+        for frame in frames:
+            code, uses = frame.f_code, reading.of_loop(frame.f_code, frame.f_lasti)
+            own = set(code.co_varnames + code.co_cellvars + code.co_freevars)
+            self._follow_globals(uses, frame.f_globals, but=own)
+            for name in sorted(uses.loaded & own):
+                self._visit(Place(code.co_name, name, name, Local(code, name), uses))
+        while any([self._follow_parts(*it) for it in list(self._holders)]):  # noqa: C419
+            pass
+
+    def name_iterator(self) -> str:
+        """One that may give the loop its data, or nothing."""
+        if self._iterators:
+            return f"the iterator `{self._iterators[0]}`"
+        is_loaders = (issubclass(type(it), _BaseDataLoaderIter) for it in gc.get_objects())
+        return "the iterator of a DataLoader" * any(is_loaders)
+
+    def _follow_globals(self, uses: reading.Uses, space: dict[str, Any], but: set[str]) -> None:
+        shared = self._shared.setdefault(id(space), reading.Uses())
+        new = sorted(it for it in uses.loaded - but - shared.loaded if it in space)
+        shared.add(uses, but)
+        self._parts.add(uses)
+        self.loaded |= uses.loaded
+        for name in new:
+            slot = Global(space, name)
+            self._visit(Place(str(space.get("__name__")), name, name, slot, shared))
+
+    def _follow_function(self, function: FunctionType) -> None:
+        code, uses = function.__code__, reading.of_function(function.__code__)
+        self._follow_globals(uses, function.__globals__, but=set(code.co_freevars))
+        for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+            scope = code.co_qualname.replace(" ", "")
+            self._visit(Place(scope, name, name, Cell(cell), uses))
+
+    def _follow_parts(self, place: Place, holder: Any, followed: set[str]) -> bool:
+        """Whether there were any new ones."""
+        new = sorted(it for it in self._parts.loaded - followed if it.startswith("."))
+        followed.update(new)
+        for name in new:
+            is_key = isinstance(holder, dict)
+            label = f"{place.label}[{name[1:]!r}]" if is_key else place.label + name
+            slot = (Item if is_key else Attribute)(place.slot, name[1:])
+            self._visit(Place(place.scope, label, name, slot, self._parts, place.depth + 1))
+        return bool(new)
+
+    def _visit(self, place: Place) -> None:
+        it = place.slot.get(self._scopes)
+        words = _words(place.label)
+        if it is MISSING or id(it) in self._seen or {words, words[-1:]} & self._unchecked:
+            return
+        if it is None or isinstance(it, Number | str | np.generic):
+            self.places.append(place)
+            return
+        self._seen[id(it)] = it
+        if isinstance(it, Tensor | np.ndarray):
+            self.places += [place] * place.is_carried  # or a call may be filling it just now
+        elif isinstance(it, dict) and place.depth < MOST_DEPTH and not place.is_carried:
+            self._holders.append((place, it, set()))
+        elif isinstance(it, CONTAINERS):
+            self.places.append(place)
+            for function in it if len(it) <= MOST_ITEMS else ():
+                self._visit_code(function, place)
+        elif not self._visit_code(it, place) and _is_iterator(it):
+            self._iterators.append(place.label)
+
+    def _visit_code(self, it: Any, place: Place) -> bool:
+        """Whether it is one of the program's functions, classes, modules or objects."""
+        if isinstance(it, MethodType | partial | staticmethod | classmethod | property):
+            inner = next(getattr(it, k) for k in ("__func__", "func", "fget") if hasattr(it, k))
+            return self._visit_code(inner, place)
+        if type(it) is FunctionType:
+            it = inspect.unwrap(it)
+            if type(it) is FunctionType and is_own(it.__globals__) and it not in self._functions:
+                self._functions.add(it)
+                self._follow_function(it)
+            return True
+        kind = it if isinstance(it, type) else type(it)
+        module = it if isinstance(it, ModuleType) else sys.modules.get(kind.__module__)
+        is_bag = kind is SimpleNamespace or kind.__module__ == "argparse"
+        is_programs = is_bag or (module is not None and is_own(module.__dict__))
+        is_named = isinstance(it, nn.Module) or id(getattr(it, "__dict__", 0)) in self._seen
+        if (
+            is_programs
+            and not is_named
+            and place.depth < MOST_DEPTH
+            and place.slot.get(self._scopes) is it
+        ):
+            self._holders.append((place, it, set()))
+        return is_programs and not hasattr(kind, "__next__")
+
+
+def is_variable(label: object) -> bool:
+    """Whether the program has a variable or an attribute that it may mean."""
+    words = re.findall(r"\w+", label) if isinstance(label, str) else []
+    codes = [it.f_code for it in own_frames()]
+    for module in list(sys.modules.values()):
+        if isinstance(module, ModuleType) and is_own(module.__dict__):
+            things = list(vars(module).values())
+            things += [each for it in things if isinstance(it, type) for each in vars(it).values()]
+            codes += [it.__code__ for it in things if type(it) is FunctionType]
+    return bool(words) and any(words[0] in reading.names_in(it) for it in codes)
+
+
+def _words(label: str) -> tuple[str, ...]:
+    return tuple(re.findall(r"\w+", label))
+
+
+def _is_iterator(it: Any) -> bool:
+    is_loops_own = type(it).__module__.startswith("timeweave") or getattr(it, "gi_running", False)
+    return isinstance(it, Iterator) and not (is_loops_own or isinstance(it, io.TextIOBase))

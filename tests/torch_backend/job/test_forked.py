@@ -1,0 +1,51 @@
+"""What a program has made before `Job()` is renewed for each worker, or refused with its cause."""
+
+import pytest
+
+from tests.torch_backend.job.launches import MARKS, assert_same_bits, launch
+
+pytestmark = MARKS
+
+CASES = (
+    "asks_a_manager:own",
+    "asks_over_a_socket:own",
+    "holds_locks:own",
+    "writes_files:own:crash=7",
+    "starts_processes:own:crash=7",
+    "starts_a_native_thread:own",
+    "has_harmless_threads_and_an_old_openmp:own:crash=7",
+)
+
+
+@pytest.fixture(scope="module")
+def ran(bed, tmp_path_factory):
+    names = ["programs:ordinary:plain", *(f"forked:{it}" for it in CASES)]
+    outputs = launch(bed, tmp_path_factory.mktemp("cases"), names, ranks=1)
+    return {name.split(":")[1]: output for name, output in outputs.items()}
+
+
+@pytest.mark.parametrize(
+    "case",
+    ["asks_a_manager", "holds_locks", "writes_files", "has_harmless_threads_and_an_old_openmp"],
+)
+def test_a_resumed_program_finds_it_as_it_was(ran, case):
+    assert_same_bits(ran[case], ran["ordinary"])
+    assert len(ran[case].lines("step")) > len(ran[case].steps), "no step was made again"
+    assert ran[case].codes == [0] and "Error" not in ran[case].text
+
+
+def test_a_connection_that_may_hold_an_old_answer_is_refused(ran):
+    (error,) = ran["asks_over_a_socket"].errors
+    assert error.startswith("InputError") and "connection or a pipe from before Job()" in error
+
+
+def test_what_was_buffered_before_the_job_is_written_once(ran):
+    assert ran["writes_files"].lines("log") == ["header "]
+
+
+def test_a_killed_worker_leaves_no_process(ran):
+    assert ran["starts_processes"].lines("alive") == ["False False False True"]
+
+
+def test_a_native_thread_is_refused_by_its_library(ran):
+    assert ran["starts_a_native_thread"].lines("refused") == [""], ran["starts_a_native_thread"]

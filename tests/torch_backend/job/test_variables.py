@@ -1,0 +1,278 @@
+"""Which of a loop's own variables stop a resume, and when. No process is started.
+
+Each loop is run twice: from step 0, and from step 6 with what the first run had noted by then.
+"""
+
+import time
+from collections import defaultdict, deque
+from types import SimpleNamespace
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+from timeweave.client.torch.job.search import is_variable  # noqa: E402
+from timeweave.client.torch.job.variables import Variables  # noqa: E402
+
+RESUME, LOSSES = 6, [5.5, 3.5, 1.5, 2.5, 4.5, 6.5, 7.5, 8.5]
+BEFORE, AFTER, NEVER = "before its step", "after its step", "never"
+EXPECTED = {}
+
+
+def verdict(loop, unchecked=(), is_moved=False):
+    """When the resume is stopped, and what the error or the advice says."""
+    seen = SimpleNamespace(noted={}, digests=[], advice="", refusal="", stale=())
+
+    def steps(first):
+        variables = Variables(noted := dict(seen.noted))
+        variables.find([seen], unchecked, is_step_read=True)
+        if first and is_moved:
+            variables.carry_over(is_after_step=False)
+        seen.refusal, seen.stale = variables.refusal(first, 0), variables.stale
+        for number in range(first, RESUME + 1):
+            if number == RESUME:
+                seen.noted = dict(noted)
+            yield number
+            if first and is_moved:
+                variables.carry_over(is_after_step=True)
+            digests, advice = variables.update()
+            seen.advice += advice
+        seen.digests.append(dict(digests))
+
+    loop(steps(0), 0)
+    loop(steps(RESUME), RESUME)
+    if seen.refusal:
+        assert seen.advice, "the healthy job was not told"
+        return BEFORE, seen.refusal
+    differing = [it for it in seen.stale if seen.digests[0][it] != seen.digests[1][it]]
+    return AFTER if differing else NEVER, " ".join(differing)
+
+
+def stopped(when, label=""):
+    def note(loop):
+        EXPECTED[loop] = when, label
+        return loop
+
+    return note
+
+
+@stopped(BEFORE, "`running`")
+def running_loss(steps, _):
+    running = 0.0
+    for step in steps:
+        running += LOSSES[step]
+        if step % 4 == 3:
+            running = 0.0
+
+
+@stopped(BEFORE, "`best`")
+def best_score(steps, _):
+    best = None
+    for step in steps:
+        if best is None or LOSSES[step] < best - 0.1:
+            best = LOSSES[step]
+
+
+@stopped(BEFORE, "`scores['best']`")
+def best_score_in_a_dict(steps, _):
+    scores = {"best": 9.0, "last": 0.0}
+    for step in steps:
+        scores["last"] = LOSSES[step]
+        scores["best"] = min(scores["best"], scores["last"])
+
+
+@stopped(BEFORE, "`counts`")
+def counts_by_any_key(steps, _):
+    counts = defaultdict(int)
+    for step in steps:
+        counts[step % 2] += 1
+
+
+@stopped(BEFORE, "`counts['tokens']`")
+def counts_by_one_key(steps, _):
+    counts = defaultdict(int)
+    for _ in steps:
+        counts["tokens"] += 1
+
+
+@stopped(BEFORE, "`recent`")
+def history(steps, _):
+    recent = deque(maxlen=3)
+    for step in steps:
+        recent.append(LOSSES[step])
+
+
+@stopped(BEFORE, "`average`")
+def average_in_a_tensor(steps, _):
+    average = torch.zeros(2)
+    for step in steps:
+        average.mul_(0.9).add_(LOSSES[step])
+
+
+class Stopping:
+    best = 9.0
+
+    def __init__(self):
+        self.waited = 0
+
+    def __call__(self, loss):
+        if loss < self.best:
+            self.best, self.waited = loss, 0
+        else:
+            self.waited += 1
+
+
+@stopped(BEFORE, "`stopping.best`, `stopping.waited`")
+def helper_object(steps, _):
+    stopping = Stopping()
+    for step in steps:
+        stopping(LOSSES[step])
+
+
+class Learner:
+    def __init__(self):
+        self.tokens, self.loss, self.total = 0, 0.0, 0.0
+
+    def step(self, number):
+        self.loss, self.total = LOSSES[number], 0.0
+        for _ in range(2):
+            self.total += self.loss
+        self.log()
+
+    def log(self):
+        return self.loss, self.total
+
+    def count(self):
+        self.tokens += 8
+
+    def fit(self, steps, counts):
+        for step in steps:
+            self.step(step)
+            if counts:
+                self.count()
+
+
+@stopped(BEFORE, "variable `self.tokens` of")
+def trainer_that_counts(steps, _):
+    Learner().fit(steps, counts=True)
+
+
+@stopped(NEVER)
+def trainer_that_overwrites(steps, _):
+    Learner().fit(steps, counts=False)
+
+
+@stopped(BEFORE, "`saves`")
+def closure(steps, _):
+    def save():
+        nonlocal saves
+        saves += 1
+
+    saves = 0
+    for _ in steps:
+        save()
+
+
+@stopped(BEFORE, "`best`")
+def script(steps, _):
+    source = (
+        "def evaluate():\n"
+        "    global best\n"
+        "    if loss < best: best = loss\n"
+        "best, loss = 9.0, 0.0\n"
+        "for step in steps:\n"
+        "    loss = LOSSES[step]\n"
+        "    evaluate()\n"
+    )
+    exec(source, {"__name__": "__main__", "steps": steps, "LOSSES": LOSSES})
+
+
+@stopped(BEFORE, "`total`")
+def calls_next_itself(steps, _):
+    total = 0
+    while (step := next(steps, None)) is not None:
+        total += step
+
+
+@stopped(AFTER, "is_frozen")
+def flag_that_one_step_sets(steps, _):
+    is_frozen = False
+    for step in steps:
+        if step == 2 and not is_frozen:
+            is_frozen = True
+
+
+@stopped(NEVER)
+def catches_up(steps, _):
+    added, epoch, stage, done = False, -1, 0, []
+    for step in steps:
+        if step >= 2 and not added:
+            added = True
+        if step // 4 != epoch:
+            epoch = step // 4
+        while stage < step // 2:
+            stage += 1
+        for at in 1, 3:
+            if step >= at and at not in done:
+                done.append(at)
+
+
+@stopped(NEVER)
+def derives_from_the_first_step(steps, first):
+    tokens = 8 * first
+    for _ in steps:
+        tokens += 8
+
+
+@stopped(NEVER)
+def writes_before_it_reads(steps, _):
+    loss, score, total, metrics, parts = None, None, 0.0, {"loss": 0.0}, []
+    for step in steps:
+        total = 0.0
+        parts.clear()
+        for _ in range(2):
+            loss = LOSSES[step]
+            total += loss
+            parts.append(loss)
+        metrics["loss"] = loss
+        if step == 2:
+            score = total
+            repr(score)
+        repr((loss > 9, metrics["loss"] > 9, sum(parts)))
+    repr(score)
+
+
+@stopped(NEVER)
+def times_itself(steps, _):
+    last_s, spent_s, stamp, stamps = time.monotonic(), 0.0, 0, []
+    for _ in steps:
+        spent_s += time.monotonic() - last_s
+        now_s, now = time.monotonic(), time.time_ns()
+        repr((now_s - last_s > 1, now - stamp > 1))
+        last_s, stamp = now_s, now
+        stamps.append(now_s)
+
+
+@stopped(NEVER)
+def keeps_a_handle(steps, _):
+    saving = None
+    for step in steps:
+        if step == 2 and not saving:
+            saving = object()
+
+
+@pytest.mark.parametrize("loop", EXPECTED, ids=lambda it: it.__name__)
+def test_a_resume_stops_only_for_what_it_would_lose(loop):
+    (when, words), (expected, label) = verdict(loop), EXPECTED[loop]
+    assert when == expected and label in words, words
+
+
+@pytest.mark.parametrize("loop", EXPECTED, ids=lambda it: it.__name__)
+def test_a_move_loses_nothing(loop):
+    assert verdict(loop, is_moved=True) == (NEVER, "")
+
+
+@pytest.mark.parametrize("label", ["scores", "scores['best']", "scores.best", "best"])
+def test_unchecked_takes_a_variable_or_a_part_of_one(label):
+    assert is_variable(label) and not is_variable("no_such_thing")
+    assert verdict(best_score_in_a_dict, [label])[0] == NEVER
