@@ -156,6 +156,18 @@ def breaks_beside_a_thread(job):
     thread.join()
 
 
+def saves_beyond_its_end(job):
+    def call():
+        time.sleep(1)
+        dist.all_reduce(ones := torch.ones(1), group=group)
+        say("sum", ones.item())
+
+    group = dist.new_group()
+    for _ in count(job):
+        pass
+    threading.Thread(target=call).start()
+
+
 def saves_for_longer_than_its_timeout():
     write("ready", "")
     while len(path("ready").read_text()) < 2:

@@ -20,6 +20,7 @@ WITH_NONE = (
     "destroys_its_group_after_a_failed_call:job",
     "posts_a_receive_ahead:job:trial=4:crash=7",
     "breaks_beside_a_thread:job",
+    "saves_beyond_its_end:job",
     "saves_for_longer_than_its_timeout:own",
     "is_signalled_in_a_recovery:own:crash=5",
     "saves_and_exits_on_sigterm:own",
@@ -112,6 +113,10 @@ def test_a_receive_may_be_posted_a_step_ahead(ran):
 
 def test_a_break_does_not_relabel_another_threads_call(ran):
     assert ended_well(ran, "breaks_beside_a_thread:job").lines("sum") == ["2.0"] * 2
+
+
+def test_the_end_of_the_with_leaves_a_background_save_its_group(ran):
+    assert ended_well(ran, "saves_beyond_its_end:job").lines("sum") == ["2.0"] * 2
 
 
 def test_the_last_save_may_outlast_the_timeout(ran):

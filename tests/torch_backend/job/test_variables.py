@@ -253,6 +253,19 @@ def times_itself(steps, _):
         stamps.append(now_s)
 
 
+class Proxy:
+    def __getattribute__(self, name):
+        raise ConnectionError
+
+
+@stopped(NEVER)
+def holds_an_object_that_raises(steps, _):
+    proxy = Proxy()
+    proxies = [proxy]
+    for _ in steps:
+        assert proxy is proxies[0]
+
+
 @stopped(NEVER)
 def keeps_a_handle(steps, _):
     saving = None

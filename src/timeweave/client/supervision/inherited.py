@@ -7,6 +7,7 @@ worker left them, with a file half read, an answer on its way or a lock taken.
 from __future__ import annotations
 
 import ctypes
+import errno
 import fcntl
 import gc
 import io
@@ -24,11 +25,14 @@ from multiprocessing.managers import BaseProxy
 from multiprocessing.queues import Queue, SimpleQueue
 from multiprocessing.synchronize import Lock, RLock, SemLock
 from pathlib import Path
+from typing import Any
 
 from timeweave.errors import InputError
 
 LOCK_S = 10.0  # for which another process may hold a lock, before a dead worker is taken to have it
 TCP_COUNTS = struct.Struct("120x2Q")  # in `tcp_info`: the bytes acknowledged, and those received
+BUFFERED = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom
+BROKEN = errno.EPIPE, errno.ENOTCONN, errno.EBADF  # the errors of a `_dead_end`
 CUT = (
     "a resumed program cannot use a connection or a pipe from before Job(), since the killed "
     "worker may have left it in mid-request ({names}): open it inside the Job"
@@ -39,18 +43,17 @@ class Inherited:
     """Make it just before the fork. It also writes what the program's files have buffered."""
 
     def __init__(self) -> None:
-        gc.unfreeze()  # or what the program has frozen would be missed
-        objects = gc.get_objects()
-        for it in objects:
-            if issubclass(type(it), io.TextIOWrapper | io.BufferedWriter | io.BufferedRandom):
-                with suppress(OSError, ValueError):
-                    it.flush()
-        locks = [it for it in objects if issubclass(type(it), SemLock)]
-        self._locks = {it: it._semlock._get_value() for it in locks}
+        objects = _find(*BUFFERED, SemLock, Queue, SimpleQueue, BaseProxy)
+        for file in (it for it in objects if isinstance(it, BUFFERED)):
+            with suppress(OSError, ValueError):
+                file.flush()
+        self._locks = {it: _value_of(it) for it in objects if isinstance(it, SemLock)}
         # A queue's reader holds its lock while it waits. A later worker cannot read that queue.
-        queues = (it for it in objects if issubclass(type(it), Queue | SimpleQueue))
-        self._readers_locks = {it._rlock for it in queues}
-        self._is_alone = not (_has_children() or multiprocessing.parent_process())
+        self._readers_locks = {
+            vars(it)["_rlock"] for it in objects if isinstance(it, Queue | SimpleQueue)
+        }
+        parent = multiprocessing.parent_process()
+        self._is_alone = not (parent or _has_children())
         self._offsets: dict[int, int] = {}
         self._streams: dict[int, object] = {}  # with what shows whether each has been used
         ends: dict[tuple[int, int], list[int]] = {}  # of pipes, by inode and access mode
@@ -72,11 +75,13 @@ class Inherited:
                 self._pipes.append((readers, writers))
             else:
                 self._streams |= dict.fromkeys(readers)
-        for proxy in (it for it in objects if issubclass(type(it), BaseProxy)):
-            if connection := getattr(proxy._tls, "connection", None):  # `renew` connects it again
+        for proxy in (it for it in objects if isinstance(it, BaseProxy)):
+            if connection := getattr(
+                vars(proxy)["_tls"], "connection", None
+            ):  # `renew` connects it again
                 self._streams.pop(connection.fileno(), None)
-        for child in multiprocessing.active_children():
-            self._streams.pop(child.sentinel, None)
+        for other in filter(None, [*multiprocessing.active_children(), parent]):
+            self._streams.pop(other.sentinel, None)
         self._cut: list[str] = []
 
     def renew(self, is_first: bool, is_trial: bool) -> None:
@@ -108,8 +113,7 @@ class Inherited:
         """The likely cause of a resumed program's error, if that is a connection that was cut."""
         cause: BaseException | None = error
         while self._cut and cause:
-            is_systems = isinstance(cause, OSError) and not cause.filename and cause.errno
-            if is_systems or isinstance(cause, EOFError):
+            if isinstance(cause, OSError) and cause.errno in BROKEN:
                 return InputError(CUT.format(names=", ".join(self._cut)))
             cause = cause.__context__
         return None
@@ -128,6 +132,17 @@ class Inherited:
                     "killed worker, and other processes share it: make them inside the Job"
                 )
             lock.release()
+
+
+def _find(*kinds: type) -> list[Any]:
+    gc.unfreeze()  # or what the program has frozen would be missed
+    objects = gc.get_objects()
+    types = {it for it in set(map(type, objects)) if issubclass(it, kinds)}
+    return [it for it in objects if type(it) in types]
+
+
+def _value_of(lock: Any) -> int:
+    return int(lock._semlock._get_value())
 
 
 def _has_children() -> bool:

@@ -9,6 +9,7 @@ import struct
 import threading
 import time
 from bisect import bisect
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,7 +22,9 @@ SYSTEM = re.compile(r"lib(c|pthread|stdc\+\+|c\+\+|gcc_s)[.-]|ld-")
 # These start their pools again in a fork, or do without them. So does `tokenizers`, if told to.
 HARMLESS = re.compile(
     r"blas|blis|mkl|libi?omp|tbb|workqueue|arrow|jemalloc|mimalloc|libtorch|cuda|tokenizers"
+    r"|cv2|polars-ooc"
 )
+TORCHS_POOL = "PTThreadPool"  # for `torch.jit.fork`, and the only one of its pools that does not
 
 Mapping = tuple[int, int, str]  # its range, and the name of its file if it holds code
 
@@ -35,17 +38,17 @@ def end_or_refuse() -> None:
     _end_openmp_threads()
     due_s = time.monotonic() + SETTLING_S
     while True:
-        owners = _native_threads()
-        needed = {it for it in owners if not HARMLESS.search(it)}
+        found = _native_threads()
+        needed = {name for name, stack in found if not _is_harmless(name, stack)}
         if not needed or time.monotonic() > due_s:
             break
         time.sleep(LOOK_S)
-    if known := sorted(it for it in needed if it):
+    if known := sorted({re.sub(r"[-_]?\d+\)", ")", it) for it in needed if it}):
         raise InputError(
             f"a resumed program would lack the native threads of {', '.join(known)}, and could "
             "wait for them for ever: first use that library inside the Job, or in another process"
         )
-    if any("tokenizers" in it for it in owners):
+    if any("tokenizers" in stack for _, stack in found):
         os.environ["TOKENIZERS_PARALLELISM"] = "false"
 
 
@@ -58,21 +61,26 @@ def _end_openmp_threads() -> None:
             ctypes.CDLL(path).omp_pause_resource_all(OMP_PAUSE_HARD)
 
 
-def _native_threads() -> list[str]:
-    """For each, its library and its name, as far as they are known."""
+def _is_harmless(name: str, stack: str) -> bool:
+    return bool(HARMLESS.search(f"{name} {stack}")) and TORCHS_POOL not in name
+
+
+def _native_threads() -> list[tuple[str, str]]:
+    """For each, its library and its name if known, and all libraries on its stack."""
     own, mappings, found = Path("/proc/thread-self"), _mappings(), []
     for thread in Path("/proc/self/task").iterdir():
         with suppress(OSError):
             if thread.name != own.resolve().name:
                 name = (thread / "comm").read_text(errors="replace")
                 is_named = name != (own / "comm").read_text(errors="replace")
-                words = _library_of(thread, mappings), f"({name.strip()})" * is_named
-                found.append(" ".join(filter(None, words)))
+                libraries = list(_libraries_of(thread, mappings))
+                words = libraries[:1] + [f"({name.strip()})"] * is_named
+                found.append((" ".join(words), " ".join(set(libraries))))
     return found
 
 
-def _library_of(thread: Path, mappings: list[Mapping]) -> str:
-    """The innermost one whose code is on its stack. Empty if the thread is running."""
+def _libraries_of(thread: Path, mappings: list[Mapping]) -> Iterator[str]:
+    """Those whose code is on its stack, from the innermost. None if the thread is running."""
 
     def mapping_at(address: int) -> Mapping:
         found = mappings[bisect(mappings, address, key=lambda it: it[0]) - 1]
@@ -83,8 +91,7 @@ def _library_of(thread: Path, mappings: list[Mapping]) -> str:
         stack = os.pread(memory.fileno(), min(mapping_at(top)[1] - top, STACK_BYTES), top)
         for (address,) in struct.iter_unpack("P", stack[: len(stack) // 8 * 8]):
             if (name := mapping_at(address)[2]) and not SYSTEM.match(name):
-                return name
-    return ""
+                yield name
 
 
 def _mappings() -> list[Mapping]:

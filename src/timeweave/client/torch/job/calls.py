@@ -19,6 +19,10 @@ class Calls:
         self._world, self.has_left_loop = world, False
         self._known = [world]  # also those that the program has destroyed since the last save
 
+    @property
+    def has_other_groups(self) -> bool:
+        return any(it is not self._world for it in self._world.kin)
+
     def finish(self) -> None:
         """Waits for this thread's collectives. Raises CollectiveError if any call has failed.
 

@@ -6,13 +6,15 @@ import ctypes
 import inspect
 import sys
 import sysconfig
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import cache
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
 from timeweave.client.torch.job import reading
+from timeweave.signals import raise_if_handlers
 
 LIBRARIES = tuple({sysconfig.get_path(it) for it in ("stdlib", "purelib", "platlib")})
 MISSING = object()
@@ -20,6 +22,15 @@ MISSING = object()
 Scopes = dict[CodeType, dict[str, Any]]  # the variables of the program's frames
 
 _own_packages = {"__main__"}  # that are the program's, though they may have been installed
+
+
+@contextmanager
+def skipping_odd_objects() -> Iterator[None]:
+    """A program's object may raise at any look, as a proxy does. That must not stop its job."""
+    try:
+        yield
+    except Exception as error:
+        raise_if_handlers(error)
 
 
 class Local(NamedTuple):

@@ -30,6 +30,7 @@ from timeweave.client.torch.job.places import (
     is_own,
     own_frames,
     read_scopes,
+    skipping_odd_objects,
 )
 
 MOST_ITEMS = 64  # of a container. A larger one counts only by its length, which is cheap
@@ -97,6 +98,10 @@ class Search:
         return bool(new)
 
     def _visit(self, place: Place) -> None:
+        with skipping_odd_objects():
+            self._look_at(place)
+
+    def _look_at(self, place: Place) -> None:
         it = place.slot.get(self._scopes)
         words = _words(place.label)
         if it is MISSING or id(it) in self._seen or {words, words[-1:]} & self._unchecked:

@@ -28,7 +28,7 @@ from torch.utils.data import DataLoader
 
 from timeweave.client.torch.job import reading, values
 from timeweave.client.torch.job.pickling import from_bytes, to_pieces
-from timeweave.client.torch.job.places import MISSING, Place, read_scopes
+from timeweave.client.torch.job.places import MISSING, Place, read_scopes, skipping_odd_objects
 from timeweave.client.torch.job.search import CONTAINERS, MOST_DEPTH, MOST_ITEMS, Search
 from timeweave.client.torch.job.unnamed import digest
 
@@ -73,6 +73,7 @@ class Variables:
         self._carried = {key for key, it in self._watched.items() if it.is_carried}
         self.reads_clock = bool(search.loaded & reading.CLOCKS)
         self._first = now = self._read()
+        self._watched = {key: self._watched[key] for key in now}
         self.stale = tuple(key for key, it in self._noted.items() if now.get(key, it)[0] != it[0])
         self._values.clear()
         if not (is_step_read or any(isinstance(it, DataLoader) for it in named)):
@@ -90,7 +91,9 @@ class Variables:
                     )
         if not is_after_step:
             now = self._read()
-            self.stale = tuple(it for it in self.stale if now[it][0] != self._noted[it][0])
+            self.stale = tuple(
+                it for it in self.stale if it in now and now[it][0] != self._noted[it][0]
+            )
 
     def refusal(self, step: int, rank: int) -> str:
         """Rule 1. Empty if the resumed step may be made."""
@@ -122,14 +125,15 @@ class Variables:
         windows = [(since, clock()) for since, clock in zip(self._read_s, CLOCKS, strict=True)]
         self._read_s = [now for _, now in windows]
         for key, place in list(self._watched.items()):
-            if (value := place.slot.get(scopes)) is not MISSING or key not in self._first:
-                numbers: list[object] = []
-                found[key] = Note(digest(_plain(value, numbers, 0)), bool(numbers))
-                self._values[key] = value
-                is_new = found[key] != self._first.get(key, found[key])
-                if is_new and any(_is_reading(it, windows) for it in numbers):
-                    del found[key], self._watched[key]
-                    self._noted.pop(key, None)
+            with skipping_odd_objects():
+                if (value := place.slot.get(scopes)) is not MISSING or key not in self._first:
+                    numbers: list[object] = []
+                    found[key] = Note(digest(_plain(value, numbers, 0)), bool(numbers))
+                    self._values[key] = value
+                    is_new = found[key] != self._first.get(key, found[key])
+                    if is_new and any(_is_reading(it, windows) for it in numbers):
+                        del found[key], self._watched[key]
+                        self._noted.pop(key, None)
         return found
 
 
@@ -149,7 +153,7 @@ def _pickled(it: Any) -> bytes:
             )
         return depth <= MOST_DEPTH and all(is_data(each, depth + 1) for each in items)
 
-    with suppress(Exception):
+    with skipping_odd_objects():
         return np.concatenate(to_pieces(it)).tobytes() if is_data(it, 0) else b""
     return b""
 
