@@ -26,7 +26,6 @@ def mentions(code, names):
 
 def test_each_known_issue_has_a_test_and_each_such_test_is_listed():
     section = prose(PAGES[0]).partition("## Known issues")[2].partition("\n## ")[0]
-    section += prose(ROOT / "docs/known-issues.md")
     sources = (path.read_text() for path in ROOT.glob("tests/**/test_*.py"))
     marked = {name for it in sources if mentions(it, MARKS) for name in expected_failures(it)}
     assert set(re.findall(r"`(test_\w+)`", section)) == marked
