@@ -42,3 +42,13 @@ The missing half may have gone on before a rollback of the disks, and the surviv
 | The next agent reads its cache, as in 0.6 | [A cache can be rolled back](bugs/copied-cache-goes-on-twice.md) |
 | The next agent reads notes in the machine's memory, and checks by its pid that the process has ended | Passed the simulation, and failed on a testbed, whose agents cannot see their ranks' pids. Nor can an agent in a container |
 | The same, with the beacon that an orderly stop already publishes | Chosen. It adds no rule: an exit in the recorded generation counted already. It covers crashes, and not reboots |
+
+## 300 faults on real processes
+
+`python -m tests.promises.paired run OUT --faults 300 --beds 4 --seed 2` is the run that [needed a new launch before](one-run.md#300-faults-on-real-processes). It has 303 faults of hosts, drains among them, and 69 of controllers, but no added spares.
+Both runs shared four cores with other tests, on a busy machine.
+
+| The next agent tells an end by | Result |
+|---|---|
+| The pid | No wrong bit. One job's reform was refused, and it was launched again |
+| The beacon | No wrong bit and no new launch. At most 37 s passed between two steps |
