@@ -258,6 +258,10 @@ HOLD_LAG = 1.25  # and until so many times their sum's planned end, since hosts 
 PATIENCE_ROUND_TRIPS = 4  # TCP repairs a loss in fewer; after them a frame tries another path
 SILENT_S = 1.5  # TCP backs off for minutes, so a connection that is silent this long is dropped
 
+# Frames that a host has refused, since its ranks have yet to call. One is sent again, to ask.
+ASKING_SHARE, MOST_ASKING_S = 0.25, 1.0  # between two: of the wait so far, and at most
+ASKING_LOAD, SLOWEST_ASKING_S = 0.01, 4.0  # but up to the second, to take no more of a path
+
 # Suspect links
 KNOWN_BAD = 4.0  # the price of a link that is believed dead; a struck one's is up to 1
 CONVINCING = 3  # strikes, after which frames that have yet to leave avoid a link too

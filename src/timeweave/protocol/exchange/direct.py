@@ -72,10 +72,14 @@ def adapt(whole: Slice, roster: Roster, name: str) -> Slice:
     me = places.index(roster.hosts[roster.me])
 
     def one_for_each_peer(edges: Edges, inbound: bool) -> PackedEdges:
-        """Both ends take the edge that carries one point of the pair's stream."""
+        """Both ends take the edge that carries one point of the pair's stream.
+
+        Each group has another point, or all groups' frames would cross the same spine.
+        """
         rows, peer = edges.rows, edges.rows["peer"].astype(np.int64)
         pair = peer * len(places) + me if inbound else me * len(places) + peer
-        point = (pair * tuning.GOLDEN % 1 * rows["stream_bytes"]).astype(np.int64) - rows["offset"]
+        share = (pair * tuning.GOLDEN + roster.id % 2**32 / 2**32) % 1
+        point = (share * rows["stream_bytes"]).astype(np.int64) - rows["offset"]
         rows = rows[(positions[peer] >= 0) & (point >= 0) & (point < rows["length"])]
         rows["peer"] = positions[rows["peer"]]
         rows = rows[np.argsort(rows["peer"])]

@@ -180,13 +180,19 @@ void pieces_arrive(Pump *pump, const uint8_t *back, const Head *head, int count,
     unlock(pump);
 }
 
+/* Not on a channel that this host opened and has forgotten. Its pieces get no receipt, so it should fall silent and end. */
+static void echo(Pump *pump, const uint8_t *back, const Head *scout, double arrived_s) {
+    if (scout->label.channel & 1 && !channel_named(pump, scout->label.channel, false)) return;
+    reply(pump, back, scout, (Receipt){.arrived_s = arrived_s});
+}
+
 void bare_arrive(Pump *pump, const uint8_t *back, const void *datagram, double arrived_s) {
     Receipt receipt;
     Head head;
     memcpy(&head, datagram, sizeof head);
     if (head.label.kind != SCOUT) memcpy(&receipt, datagram, sizeof receipt);
     lock(pump);
-    if (pump->spray && head.label.kind == SCOUT) reply(pump, back, &head, (Receipt){.arrived_s = arrived_s});
+    if (pump->spray && head.label.kind == SCOUT) echo(pump, back, &head, arrived_s);
     else if (pump->spray && isfinite(receipt.arrived_s + receipt.held_s + receipt.progress)) unit_hear(pump, &receipt, arrived_s);
     unlock(pump);
 }

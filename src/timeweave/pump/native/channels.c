@@ -21,7 +21,7 @@ int pump_spray(Pump *pump, const Spraying *given) {
     if (!pump->spray) {
         Spray *spray = pump->spray = zeroed(sizeof(Spray));
         list_init(&spray->flows), list_init(&spray->stirred), list_init(&spray->silent), list_init(&spray->cut_short);
-        flow_init(&spray->prompt);
+        flow_init(&spray->prompt), flow_init(&spray->brief);
         spray->random = given->seed, spray->noise_s = spray->mean_noise_s = LEAST_NOISE_S, spray->bytes_per_s = 1e9;
         spray->wake_s = spray->volley_s = INFINITY, spray->budget = MOST_SCOUTS;
     }

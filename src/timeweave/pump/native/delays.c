@@ -30,7 +30,7 @@ static double own_time_s(const Spray *spray, const Channel *channel, int bytes) 
 double delay_patience_s(Spray *spray, Channel *channel, const Flow *flow, int bytes) {
     const Region *region = region_of(spray, channel);
     double target_s = delay_target_s(spray, channel, flow);
-    if (flow == &spray->prompt && bytes < CHEAP_BYTES)
+    if (is_unpaced(spray, flow) && bytes < CHEAP_BYTES)
         target_s = fmin(target_s, spray->noise_s + spray->given.datagram_bytes / channel->bytes_per_s);
     double beyond_s = region->spread_s ? region->trip_s + PATIENCE * region->spread_s : 2 * target_s + 4 * spray->noise_s;
     return 2 * channel->latency_s + own_time_s(spray, channel, bytes) + fmax(beyond_s, 0) + HEDGE * target_s;
@@ -57,7 +57,7 @@ Delay delay_measure(Spray *spray, Channel *channel, const Receipt *receipt, int 
     region->heard_s = arrived_s;
     double hidden_s = fmax((floor->there_s + floor->back_s - region->least_s) / 2 - channel->latency_s, 0);
     double queue_s = there_s - floor->there_s + hidden_s + STAMP_S;
-    return (Delay){sent_s, trip_s, queue_s - spray->noise_s, own_s};
+    return (Delay){sent_s, trip_s - fmax(receipt->held_s - MOST_HELD_S, 0), queue_s - spray->noise_s, own_s};
 }
 
 void delay_note_loss(Spray *spray, Channel *channel, const Flow *flow) {

@@ -4,10 +4,11 @@
  * The window grows while units meet less queue than the target, and shrinks while they meet more or
  * are lost. Heads tell how far their senders have got. A host that lags behind its group puts up with
  * a longer queue, so the others give way to it, and all end together.
+ *
+ * Brief steps have no timetable. Each fits the links' queues, but many at once do not, so all of a
+ * host's share one flow.
  */
 #include "spray.h"
-
-static const double RELAYS_WINDOW_BYTES = 256 << 10; /* at first: a relay knows nothing of the step */
 
 void flow_init(Flow *flow) {
     *flow = (Flow){.window_bytes = INFINITY, .slack = 1, .wake_s = INFINITY};
@@ -23,7 +24,7 @@ Flow *flow_of(Pump *pump, uint64_t group) {
     if (node == flows) {
         flow_init(flow);
         flow->is_opening = true;
-        flow->group = group, flow->window_bytes = RELAYS_WINDOW_BYTES, flow->least_bytes = pump->spray->given.datagram_bytes;
+        flow->group = group, flow->window_bytes = STEPLESS_BYTES, flow->least_bytes = pump->spray->given.datagram_bytes;
     }
     list_remove(&flow->node);
     list_put(flows->next, &flow->node);
@@ -98,13 +99,15 @@ void flow_repace(Pump *pump, Run *run) {
 void flow_leave(Pump *pump, Run *run) {
     Flow *flow = run->flow;
     if (!flow) return;
+    list_remove(&run->in_turn);
     flow->users--, flow->used_s = clock_s(pump);
     if (flow->run == run) flow->run = NULL, flow->step = 0;
 }
 
 bool flow_expects_more(const Flow *flow) { return flow->run && flow->run->progress.unsent; }
 
-static bool has_room(const Flow *flow) { return flow->queued_bytes + flow->flying_bytes < AHEAD * flow->window_bytes; }
+static double load_bytes(const Flow *flow) { return flow->queued_bytes + flow->flying_bytes; }
+static bool has_room(const Flow *flow) { return load_bytes(flow) < AHEAD * flow->window_bytes; }
 
 /* If not, the flow wakes once it is. */
 static bool is_in_turn(Pump *pump, Flow *flow, const Task *task) {
@@ -120,20 +123,53 @@ static bool is_in_turn(Pump *pump, Flow *flow, const Task *task) {
 
 static bool may_go(Pump *pump, Flow *flow, const Task *task) { return has_room(flow) && is_in_turn(pump, flow, task); }
 
+/* A barrier should not wait behind payloads, unless there are enough of its kind to fill a queue. */
+static bool needs_no_window(const Spray *spray, const Program *program) {
+    return (double)program->sent_bytes < CHEAP_BYTES * program->send_count && load_bytes(&spray->prompt) < STEPLESS_BYTES;
+}
+
+/* One that is alone leaves at once, unless the last ones met congestion. */
+static void begin_brief(Spray *spray, Run *run) {
+    Flow *flow = run->flow = &spray->brief;
+    flow->users++, flow->least_bytes = spray->given.datagram_bytes;
+    if (load_bytes(flow) || !list_empty(&flow->line)) return;
+    double whole_bytes = (double)run->program->sent_bytes + (double)sizeof(Header) * run->program->send_count;
+    flow->window_bytes = fmin(REOPENING * flow->window_bytes, fmax(whole_bytes, STEPLESS_BYTES));
+    flow->is_opening = true;
+}
+
 /* For a send that is offered: whether it now waits. A resend does not, nor one that has waited for a relay. */
 bool flow_holds(Pump *pump, Task *task) {
     Run *run = task->run;
     if (task->stage == BLOCKED && task->in_line) return true;
     task->in_line = false;
-    if (!run->net->sprays || run->start.flags & (TINY | URGENT)) return false;
-    if (!run->flow) begin(pump, run);
+    if (!run->net->sprays) return false;
+    bool is_brief = run->start.flags & (TINY | URGENT);
+    if (!run->flow && is_brief && needs_no_window(pump->spray, run->program)) return false;
+    if (!run->flow) is_brief ? begin_brief(pump->spray, run) : begin(pump, run);
     if (task->stage != WAITING || (list_empty(&run->flow->line) && may_go(pump, run->flow, task))) return false;
     task->stage = BLOCKED, task->in_line = true, task->first_s = clock_s(pump);
-    list_put(&run->flow->line, &task->line);
+    list_put(is_brief ? &run->line : &run->flow->line, &task->line);
+    if (is_brief && list_empty(&run->in_turn)) list_put(&run->flow->line, &run->in_turn);
     return true;
 }
 
+/* A frame of each step in turn, so that none waits for all of another job's. */
+static void admit_brief(Pump *pump, Flow *flow) {
+    while (!list_empty(&flow->line) && has_room(flow)) {
+        Run *run = OWNER(flow->line.next, Run, in_turn);
+        if (!list_empty(&run->line)) {
+            Task *task = OWNER(run->line.next, Task, line);
+            task->in_line = false;
+            send_offer(pump, task);
+        }
+        if (list_empty(&run->line)) list_remove(&run->in_turn);
+        else list_put(&flow->line, &run->in_turn);
+    }
+}
+
 void flow_admit(Pump *pump, Flow *flow) {
+    if (flow == &pump->spray->brief) return admit_brief(pump, flow);
     while (!list_empty(&flow->line) && may_go(pump, flow, OWNER(flow->line.next, Task, line))) {
         Task *task = OWNER(flow->line.next, Task, line);
         task->in_line = false;
@@ -160,7 +196,7 @@ void flow_reserve(Pump *pump, Task *task) {
     Flow *flow = task->run->flow;
     task->in_line = false;
     if (!flow || !task->connection->channel) return;
-    if (task->attempts == 1) flow->progress = fmax(flow->progress, row_of(task)->due_s), look_ahead(pump, task->run);
+    if (task->attempts == 1 && flow != &pump->spray->brief) flow->progress = fmax(flow->progress, row_of(task)->due_s), look_ahead(pump, task->run);
     if (!task->connection->channel->silent_s) flow->queued_bytes += task->reserved_bytes = task->wire_bytes;
 }
 
@@ -191,7 +227,10 @@ void flows_hear(Spray *spray, const Head *head, double now_s) {
 
 /* Without this, nothing would keep one of a link's flows from losing all of its window to others, or to TCP. */
 double flow_boldness(const Flow *flow) {
-    if (!flow->run) return 1;
+    if (!flow->run) {
+        double waiting_bytes = list_empty(&flow->line) ? fmin(load_bytes(flow), STEPLESS_BYTES) : STEPLESS_BYTES;
+        return pow(within(waiting_bytes / flow->window_bytes, 1, MOST_NEED), FAIRNESS);
+    }
     double needed_bytes = flow->usual_bytes * flow->run->start.speed * fmax(flow->trip_s / flow->usual_trip_s / CROWDED_TRIPS, 1);
     return pow(within(needed_bytes / flow->window_bytes, LEAST_NEED, MOST_NEED), FAIRNESS);
 }
@@ -231,5 +270,6 @@ void flow_answered(Spray *spray, Flow *flow, Channel *channel, int bytes, Delay 
     if (flow->is_opening) change = 1;
     if (change < 0 || flow->flying_bytes > slackened(flow, FILLED) * flow->window_bytes)
         flow->window_bytes = fmax(flow->window_bytes + change * bytes, flow->least_bytes);
+    if (flow->trip_s > fmax(PAUSED_S, PAUSED_TRIPS * delay.trip_s)) flow->trip_s = delay.trip_s + spray->noise_s, flow->free_s = 0;
     flow->trip_s += (fmax(delay.trip_s, STAMP_S) - flow->trip_s) * fmin(bytes / flow->window_bytes / 2, 0.1);
 }

@@ -26,7 +26,7 @@ static Net *net_for(Pump *pump, const Channel *channel, Draw draw) {
 }
 
 static int clock_of(const Pump *pump, const Flow *flow) {
-    return flow == &pump->spray->prompt ? BRIEF : (int)(flow->group % GAUGE_CLOCKS);
+    return is_unpaced(pump->spray, flow) ? BRIEF : (int)(flow->group % GAUGE_CLOCKS);
 }
 
 static void offer(Pump *pump, Gauge *gauge, int urn, Gauged unit) {

@@ -111,6 +111,7 @@ static bool check_rows(Program *program) {
         const Row *row = &program->rows[i];
         if (!fits(program, row) || (i && !follows(row - 1, row))) return false;
         program->send_count += row->kind == SEND;
+        program->sent_bytes += row->kind == SEND ? row->length : 0;
         program->receive_count += row->kind == RECEIVE;
         program->needed_count += row->kind != SEND && row->kind != JOIN;
         program->waits[i] = row->kind == SEND; /* for its time */

@@ -225,7 +225,7 @@ static Run *create(Program *program, Net *net, const Start *start) {
     run->tie_s = program->ties ? INFINITY : 0;
     Node *nodes[] = {&run->in_pump, &run->in_group,   &run->working, &run->following,
                      &run->ready,   &run->unanswered, &run->early,   &run->held,
-                     &run->in_mix,  &run->mixed};
+                     &run->in_mix,  &run->mixed,      &run->in_turn, &run->line};
     for (size_t i = 0; i < sizeof nodes / sizeof *nodes; i++) list_init(nodes[i]);
     for (int i = 0; i < program->row_count; i++) {
         Task *task = &run->tasks[i];

@@ -42,9 +42,11 @@
 #define SLACK_TARGETS 4.0 /* on a longer round trip those three margins shrink, since a queue holds little of a window */
 #define LEAST_SLACK 0.1   /* of each, so that a window can still grow */
 #define MOST_PASSED 4.0   /* times its own bytes, that a host counts on relaying in a step */
+#define STEPLESS_BYTES 262144.0 /* the window with which a flow opens that has no timetable: what a brief step may put on a link */
+#define REOPENING 4.0     /* times what it was, at most, as a brief step begins with no other under way */
 #define AHEAD 1.25        /* windows of frames are built, so that threads can work while others send */
 
-/* Who gives way. A flow's *need* is the window that its timetable asks for, over the one that it has. */
+/* Who gives way. A flow's *need* is the window that its timetable or its backlog asks for, over the one that it has. */
 #define FAIRNESS 0.5      /* the power of its need by which its target rises, and its cuts fall */
 #define LEAST_NEED 0.5    /* so that a flow which is held back keeps a target */
 #define MOST_NEED 64.0    /* enough to get a share beside TCP, which fills the whole queue */
@@ -76,6 +78,10 @@
 #define CHEAP_BYTES 2048.0 /* a brief step's unit that is shorter costs little to repeat, and waits for no target */
 #define BACK_OFF 1.5       /* times its channel's latest round trip, at the least, once it has been overdue twice */
 #define DEFERRAL 50.0      /* targets for which an overdue unit waits behind new ones, unless a sum awaits it: it may only be late */
+#define MOST_HELD_S 0.2    /* of a round trip, for which its hosts were busy. Longer is a pause, and says nothing of the next trip */
+#define PAUSED_S 1.0       /* a mean round trip that is longer, and */
+#define PAUSED_TRIPS 8.0   /* so many times the latest, holds a pause of which no host knew, as of a virtual machine */
+#define STUCK_TRIES 8      /* of a unit, after which STUCK_S with no progress ends its channel. A pause takes fewer */
 #define STALE_TRIPS 2.0    /* with no receipt from a rack, after which scouts' round trips count */
 
 /* Ways, and the scouts that go beside units. */
@@ -277,6 +283,7 @@ typedef struct Message {
     uint32_t number;
     int length, piece_bytes, piece_count;
     int next, missing; /* its first piece that has never left; and how many are not known to have come */
+    double moved_s;    /* when its latest new piece left, or one was last known to have come */
     bool is_waiting;   /* for its channel, so its flow does not count it */
     uint64_t got[];
 } Message;
@@ -303,7 +310,8 @@ struct Spray {
     Node flows, stirred; /* all Flows; and those that may be able to send */
     Node silent;         /* Channels */
     Node cut_short;      /* Partials */
-    Flow prompt;         /* with no window: for answers, and for brief steps */
+    Flow prompt;         /* with no window: for answers, and for a few brief steps of tiny frames */
+    Flow brief;          /* for all other brief steps. Its line is of Runs, which take turns */
     Burst *replies;      /* a ring of receipts, scouts and echoes */
     uint32_t reply_first, reply_count, reply_room;
     Unit **timers;
@@ -335,6 +343,7 @@ static inline bool is_accepted(const Channel *channel) { return channel->id & 1;
 static inline bool message_lies_in_rank(const Message *message) { return message->rest && message->rest->lender == message->body; }
 
 static inline bool queues_show(const Spray *spray, const Flow *flow) { return flow->queue_s > SEEN_NOISES * spray->noise_s; }
+static inline bool is_unpaced(const Spray *spray, const Flow *flow) { return flow == &spray->prompt || flow == &spray->brief; }
 static inline double slackened(const Flow *flow, double factor) { return 1 + (factor - 1) * flow->slack; }
 
 /* Of so many pieces from this one on. */

@@ -3,6 +3,8 @@
  */
 #include "spray.h"
 
+#include <errno.h>
+
 enum { MOST_REPLIES = 1 << 16, SILENT_TRIES = 2 };
 
 Burst *spray_reply(Spray *spray) {
@@ -93,6 +95,7 @@ static Unit *cut_fresh(Pump *pump, Message *message) {
     if (message_lies_in_rank(message) && !message_is_wanted(pump, message)) return message_end(pump, message), NULL;
     int left = message->piece_count - message->next, most = most_pieces(pump->spray, message);
     int units = (left + most - 1) / most;
+    message->moved_s = clock_s(pump);
     Unit *unit = unit_new(message, message->next, (left + units - 1) / units);
     Node *place = message->line.next;
     message_queue(message, NULL);
@@ -106,6 +109,9 @@ static Unit *cut_late(Pump *pump, Unit *unit) {
     Message *message = unit->message;
     int end = unit->first + unit->count, count = 0, most = most_pieces(pump->spray, message);
     if (!message_is_wanted(pump, message)) return message_end(pump, message), NULL;
+    /* Echoes show only that its host lives. A break gives this host's frames back to Python, and relayed ones to their senders. */
+    if (unit->tries >= STUCK_TRIES && clock_s(pump) > message->moved_s + STUCK_S)
+        return connection_break(pump, message->channel->connection, ETIMEDOUT), NULL;
     if (is_silent(pump, message->channel)) return list_put(&message->channel->parked, &unit->late), NULL;
     while (unit->first < end && has_bit(message->got, unit->first)) unit->first++;
     while (unit->first + count < end && count < most && !has_bit(message->got, unit->first + count)) count++;
@@ -152,7 +158,8 @@ static void launch(Pump *pump, Unit *unit, Burst *burst, double now_s) {
     unit->sent_s = now_s, unit->due_s = now_s + patience_s(spray, unit), unit->tries++;
     take_off(spray, unit);
     TALLY(pump, channel->ends[unit->draw.end].lane + SOURCE_AT, sent, unit->count);
-    flow->free_s = fmax(flow->free_s, now_s - 3 * spray->noise_s) + unit->bytes * flow->trip_s / (slackened(flow, CATCH_UP) * flow->window_bytes);
+    if (!is_unpaced(spray, flow))
+        flow->free_s = fmax(flow->free_s, now_s - 3 * spray->noise_s) + unit->bytes * flow->trip_s / (slackened(flow, CATCH_UP) * flow->window_bytes);
     *burst = (Burst){
         .way = way_of(channel, unit->draw),
         .count = unit->count,
@@ -301,7 +308,7 @@ void unit_hear(Pump *pump, const Receipt *receipt, double arrived_s) {
     }
     int bytes = is_known ? pieces_bytes(message->length, message->piece_bytes, receipt->first, receipt->label.count) : 0;
     Delay delay = delay_measure(spray, channel, receipt, bytes, arrived_s);
-    delay.trip_s = now_s - delay.sent_s;
+    delay.trip_s += fmin(now_s - arrived_s, MOST_HELD_S);
     front_learn(spray, channel, receipt, delay);
     tally_lost(pump, channel, receipt->label.end,
                receipt->verdict >= WHOLE_MESSAGE ? -receipt->label.count : -__builtin_popcountll(receipt->got));
@@ -310,7 +317,7 @@ void unit_hear(Pump *pump, const Receipt *receipt, double arrived_s) {
     Unit *unit = unit_for(message, receipt);
     bool is_whole = receipt->verdict >= WHOLE_MESSAGE;
     int news = count_news(message, receipt);
-    if (news || is_whole) channel->connection->heard_s = channel->connection->moved_s = now_s;
+    if (news || is_whole) message->moved_s = channel->connection->heard_s = channel->connection->moved_s = now_s;
     /* Only a verdict ends a message. Another thread may be about to give it, so the first time, the unit waits. */
     if (!is_whole && news == message->missing) {
         if (unit && unit->tries > 1) start_again(pump, message);
@@ -334,7 +341,7 @@ double spray_look(Pump *pump, double now_s) {
     while (spray->timer_count && spray->timers[0]->due_s <= now_s) overdue(pump, spray->timers[0], now_s);
     if (spray->wake_s <= now_s) {
         spray->wake_s = INFINITY;
-        flow_stir(spray, &spray->prompt);
+        flow_stir(spray, &spray->prompt), flow_stir(spray, &spray->brief);
         EACH(node, &spray->flows) {
             Flow *flow = OWNER(node, Flow, node);
             if (flow->wake_s <= now_s) flow->wake_s = INFINITY, flow_stir(spray, flow);

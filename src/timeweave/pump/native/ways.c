@@ -236,7 +236,8 @@ void way_answered(Pump *pump, const Unit *unit, double queue_s, double trip_s) {
     double chance = MOVING * gain_s / (unit->rested_s + trip_s) + JUMPING * share * share * share * share;
     bool moves = gain_s && spray_chance(spray) < chance;
     trust(channel, moves ? channel->rival : unit->draw, unit->sent_s, moves ? NAN : queue_s);
-    if (!isnan(unit->last_queue_s) && unit->rested_s < 2 * unit->message->flow->trip_s) delay_note_noise(spray, queue_s - unit->last_queue_s);
+    bool is_recent = !is_unpaced(spray, unit->message->flow) && unit->rested_s < 2 * unit->message->flow->trip_s;
+    if (is_recent && !isnan(unit->last_queue_s)) delay_note_noise(spray, queue_s - unit->last_queue_s);
     if (moves) channel->rival_s = 0;
 }
 
