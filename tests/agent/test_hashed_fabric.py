@@ -128,6 +128,26 @@ def test_steps_go_on_when_a_firewall_shuts_half_of_the_source_ports(tmp_path):
         step(bed, 3)
 
 
+def test_steps_go_on_past_a_filter_of_bursts_with_few_ports_and_no_icmp(tmp_path):
+    """The spines' MTU is below the cluster's, and hosts judge a burst by its whole length."""
+    rules = (
+        "add table ip t; add chain ip t i { type filter hook prerouting priority -400; };"
+        "add chain ip t o { type filter hook postrouting priority 0; };"
+        "add rule ip t i meta l4proto icmp drop;"
+        'add rule ip t o oifname "link*" meta l4proto udp meta length > 9000 drop'
+    )
+    mtus = {"S0": 1500, "S1": 1500}
+    with api.up(leaves(2, 1), tmp_path, slowdown=200, workers=2, mtus=mtus) as bed:
+        in_hosts(bed, program("nft"), rules)
+        in_hosts(bed, "sh", "-c", "echo 40000 40031 > /proc/sys/net/ipv4/ip_local_port_range")
+        bed.fault(Fault("restart-agent", host="h1"))
+        log = bed.folder / "logs/agent-h1.log"
+        eventually(lambda: log.read_text().count('"event": "ready"') == 2, timeout_s=60)
+        step(bed, 5)
+        assert "leaves few source ports" in log.read_text()
+        assert "a path drops long datagrams or bursts" in log.read_text()
+
+
 def failures_after(bed, strike):
     """What each rank says, and how long its last call took."""
     printed = bed.folder / "said"

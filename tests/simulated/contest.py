@@ -20,9 +20,11 @@ class Caller:
         for client in self._group.clients:
             client._group.context.roster.priority = priority
 
-    def start(self, calls=1):
+    def start(self, calls=1, late_s=0):
+        """`late_s` is for all hosts, or for each."""
         self._began_s = self._network.now
-        self._group.call([self._calls] * calls, np.full(len(self._network.hosts), self._began_s))
+        called_s = np.full(len(self._network.hosts), self._began_s) + late_s
+        self._group.call([self._calls] * calls, called_s)
         return self
 
     def wait_s(self):

@@ -21,17 +21,20 @@ from math import ceil
 
 from cachetools import TTLCache
 
-from timeweave.agent.lanes import Place
+from timeweave.agent.lanes import Place, unpack_lane
 from timeweave.agent.probe import IP_RECVERR
 from timeweave.agent.sockets import SO_TIMESTAMPNS
 from timeweave.errors import TimeweaveError
 from timeweave.protocol.datagrams import MAX_DATAGRAM_BYTES, UDP_IP_BYTES
-from timeweave.pump.pump import Pump
+from timeweave.pump.pump import Lane, Pump
+from timeweave.remote.addressing import ANY
 from timeweave.remote.locations import Flow
 
 log = logging.getLogger(__name__)
 
 SOURCE_PORTS = 64  # each is another hash to every peer
+SPARE_PORTS = 16  # that must be free too, or it takes fewer
+PORT_RANGE = "net.ipv4.ip_local_port_range"
 BUFFER_BYTES = 32 << 20  # of all doors: a millisecond of the fastest ports
 LEAST_DOORS, MOST_DOORS = 4, 64  # a card joins datagrams only for the doors' share of flows
 ERRORS_BYTES = 16 << 10  # room at a source for a few ICMP messages, since nothing else comes there
@@ -90,11 +93,23 @@ def _offloads(sock: socket.socket, option: int, value: int) -> bool:
     return True
 
 
+def _log_narrowed(lane: Lane, datagram_bytes: int, bursts: bool) -> None:
+    found = {"to": unpack_lane(lane).destination, "mtu": datagram_bytes + UDP_IP_BYTES}
+    log.warning("a path drops long datagrams or bursts", extra=found | {"bursts": bursts})
+
+
 class Carrier:
     def __init__(
-        self, pump: Pump, place: Place, others: int, key: bytes, offloads: bool = True
+        self,
+        pump: Pump,
+        place: Place,
+        others: int,
+        key: bytes,
+        offloads: bool = True,
+        advertised: str = ANY,
     ) -> None:
         """`others` sockets are bound to `place` already, and no more may be."""
+        pump.on_narrowed, self._address = _log_narrowed, socket.inet_aton(advertised)
         self._pump, self._home, self._seed = pump, place[1], secrets.randbits(64)
         self._mtu = self._stated_mtu = 0
         self._doors: list[socket.socket] = []
@@ -110,8 +125,7 @@ class Carrier:
             program = ctypes.create_string_buffer(_dealing(ticket, others, len(self._doors)))
             described = struct.pack("HP", len(program) // 8, ctypes.addressof(program))
             self._doors[0].setsockopt(socket.SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, described)
-            for _ in range(SOURCE_PORTS):
-                self._add_source(place[0])
+            self._add_sources(place[0])
         except OSError as error:
             self.close()
             raise TimeweaveError(f"cannot open UDP sockets for data: {error.strerror}") from error
@@ -137,7 +151,8 @@ class Carrier:
 
     def _use(self, mtu: int) -> None:
         self._mtu, datagram_bytes = mtu, min(mtu - UDP_IP_BYTES, MAX_DATAGRAM_BYTES)
-        self._pump.spray(self._seed, datagram_bytes, MAX_DATAGRAM_BYTES, SOURCE_PORTS, self._home)
+        sizes = datagram_bytes, MAX_DATAGRAM_BYTES
+        self._pump.spray(self._seed, *sizes, SOURCE_PORTS, self._home, self._address)
 
     def _add_door(self, place: Place, offloads: bool) -> int:
         self._doors.append(door := socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK))
@@ -147,6 +162,21 @@ class Carrier:
         _offloads(door, UDP_GRO, offloads)
         door.bind(place)
         return _enlarge(door, socket.SO_RCVBUF, SO_RCVBUFFORCE, BUFFER_BYTES // LEAST_DOORS)
+
+    def _add_sources(self, address: str) -> None:
+        """Where ephemeral ports are few, it leaves half of them to others."""
+        try:
+            for _ in range(SOURCE_PORTS + SPARE_PORTS):
+                self._add_source(address)
+            kept = SOURCE_PORTS
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+            if not (kept := len(self._sources) // 2):  # which counts the one that failed
+                raise OSError(error.errno, f"no port of {PORT_RANGE} is free") from error
+            log.warning(f"{PORT_RANGE} leaves few source ports for data", extra={"ports": kept})
+        while len(self._sources) > kept:
+            self._sources.popitem()[1].close()
 
     def _add_source(self, address: str) -> None:
         source = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
@@ -163,7 +193,8 @@ class Carrier:
 
         The flow's source port is the pump's number for it.
         """
-        source, target = list(self._sources.values())[flow.source_port], flow[2:]
+        sources = list(self._sources.values())
+        source, target = sources[flow.source_port % len(sources)], flow[2:]
         key, mark = (source.fileno(), target), secrets.token_bytes(MARK_BYTES)
         while key in self._probes:  # from another address, which an answer does not tell
             await asyncio.sleep(wait_s)

@@ -42,10 +42,10 @@ from timeweave.pump.tables import (
 
 Lane = bytes  # names one route's connection; only whoever dials can read it
 
-_WHOLE, _LOST, _DIAL, _BROKEN, _OUTPUT, _STARVED = range(6)
+_WHOLE, _LOST, _DIAL, _BROKEN, _OUTPUT, _STARVED, _NARROWED = range(7)
 _EVENT = struct.Struct(f"Qii{NAME_BYTES}s4x")
 _ROUTE = struct.Struct("PPPPd")
-_SPRAYING = struct.Struct("Qiiii")
+_SPRAYING = struct.Struct("Qiiii4s4x")
 _TALLY, _TALLIES = struct.Struct("4s4xqqq"), 1024
 _PACKING = struct.Struct("Pd")
 _START = struct.Struct(f"QQIIqddd{_ROUTE.size}sP{_PACKING.size}s")
@@ -120,6 +120,8 @@ class Pump(_Handle):
         self.doorbell: int = native.pump_doorbell(self.address)  # readable: call `dispatch`
         # A hint to the thread that watches the doorbell: a short step goes on, or has just ended.
         self.stay_awake: Callable[[bool], None] = lambda _: None
+        # Hears the longest datagram that a lane has been found to take, and whether in bursts.
+        self.on_narrowed: Callable[[Lane, int, bool], None] = lambda *_: None
         # Fills a buffer with events. Whoever starts runs from C takes its own out here.
         self.collect: Callable[[object, int], int] = self._collect
         self.runs: dict[int, Run] = {}
@@ -159,6 +161,8 @@ class Pump(_Handle):
                 transport.broken(subject, lane, cause)
             elif kind == _OUTPUT:
                 transport.output(subject)
+            elif kind == _NARROWED:
+                self.on_narrowed(name[:LANE_BYTES], subject, bool(cause))
             elif on_error := self._on_error.get(subject):
                 on_error(MemoryError("its agent has too little memory for this call"))
         return bool(found)
@@ -184,10 +188,16 @@ class Pump(_Handle):
         native.pump_reset(self.address, name.ljust(NAME_BYTES, b"\0"), cause)
 
     def spray(
-        self, seed: int, datagram_bytes: int, burst_bytes: int, ports: int, home: int = 0
+        self,
+        seed: int,
+        datagram_bytes: int,
+        burst_bytes: int,
+        ports: int,
+        home: int = 0,
+        address: bytes = b"",
     ) -> None:
         """Let its nets send frames as datagrams. native/pump.h explains the numbers."""
-        given = _SPRAYING.pack(seed, datagram_bytes, burst_bytes, ports, home)
+        given = _SPRAYING.pack(seed, datagram_bytes, burst_bytes, ports, home, address)
         if not native.pump_spray(self.address, given):
             raise TimeweaveError(
                 f"datagrams of {datagram_bytes} bytes cannot leave in bursts of {burst_bytes} "

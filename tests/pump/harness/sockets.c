@@ -59,7 +59,7 @@ static void open_pump(int turn) {
     CHECK((pump = pump_new(hash, 5, 4, limits_with(1 << 20))));
     CHECK(pump_carry(pump, ticket, doors, DOORS, sources, SOURCES, turn % 4 != 2));
     uint16_t port = ntohs(home.sin_port);
-    CHECK(pump_spray(pump, &(Spraying){any(), sizes[turn % (int)COUNT(sizes)], 65000, SOURCES, port}));
+    CHECK(pump_spray(pump, &(Spraying){any(), sizes[turn % (int)COUNT(sizes)], 65000, SOURCES, port, 0, 0}));
     net = pump_net(pump, 2, 1, &policy);
     bool sprays = turn % 5 < 3;
     CHECK(pump_net_spray(pump, net, sprays) == sprays);

@@ -82,7 +82,7 @@ static inline void *wire_work(void *argument) {
 static inline void wires_spray(Pump *pump) {
     static const int32_t sizes[] = {548, 1472, 8972, 8972, 65000};
     int32_t size = sizes[below(COUNT(sizes))];
-    CHECK(pump_spray(pump, &(Spraying){any(), size, one_in(4) ? size : 65000, WIRE_PORTS, 0}));
+    CHECK(pump_spray(pump, &(Spraying){any(), size, one_in(4) ? size : 65000, WIRE_PORTS, 0, 0, 0}));
 }
 
 /* As its peers would see a restart: it forgets its channels, with all that they had. */

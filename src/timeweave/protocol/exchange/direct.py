@@ -6,6 +6,7 @@ add what comes, in the order of the hosts. Each pair keeps one of its paths, for
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import Iterable
 
 import msgspec
@@ -66,7 +67,20 @@ def with_paths(rows: np.ndarray, paths: list[Path]) -> PackedEdges:
     return PackedEdges(rows.tobytes(), hops.tobytes(), links.tobytes())
 
 
-def adapt(whole: Slice, roster: Roster, name: str) -> Slice:
+class Turns:
+    """Counts the groups in which this host has run each collective with each peer."""
+
+    def __init__(self) -> None:
+        self._counts: Counter[tuple[str, str]] = Counter()
+
+    def take(self, roster: Roster, name: str) -> np.ndarray:
+        pairs = [(name.split("@")[1], host) for host in roster.hosts]
+        self._counts.update(pairs)
+        return np.array([self._counts[pair] - 1 for pair in pairs])
+
+
+def adapt(whole: Slice, roster: Roster, name: str, turns: np.ndarray | None = None) -> Slice:
+    """`turns` counts, for each of the group's hosts, the earlier groups that had it too."""
     summary = summarize(whole.summary, roster, name)
     positions, places = positions_in(roster, whole.summary), whole.summary.hosts
     me = places.index(roster.hosts[roster.me])
@@ -74,11 +88,13 @@ def adapt(whole: Slice, roster: Roster, name: str) -> Slice:
     def one_for_each_peer(edges: Edges, inbound: bool) -> PackedEdges:
         """Both ends take the edge that carries one point of the pair's stream.
 
-        Each group has another point, or all groups' frames would cross the same spine.
+        Each of a pair's groups has another point, or all their frames would cross one spine.
+        Ends that count those differently only tell the coordinator a slightly wrong load.
         """
         rows, peer = edges.rows, edges.rows["peer"].astype(np.int64)
         pair = peer * len(places) + me if inbound else me * len(places) + peer
-        share = (pair * tuning.GOLDEN + roster.id % 2**32 / 2**32) % 1
+        turn = 0 if turns is None else turns[positions[peer]]
+        share = (pair + turn) * tuning.GOLDEN % 1
         point = (share * rows["stream_bytes"]).astype(np.int64) - rows["offset"]
         rows = rows[(positions[peer] >= 0) & (point >= 0) & (point < rows["length"])]
         rows["peer"] = positions[rows["peer"]]

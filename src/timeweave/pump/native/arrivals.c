@@ -163,7 +163,20 @@ static bool is_sound(const Head *head, int count) {
            end <= piece_count(head) && head->label.count <= LESSER(end, MOST_BURST) && head->label.end < MOST_ENDS;
 }
 
-void pieces_arrive(Pump *pump, const uint8_t *back, const Head *head, int count, const uint8_t *bytes, size_t stride,
+/* Behind a gateway that masquerades, the address that a datagram came from does not lead to its sender's port.
+ * A channel's opener knows the true one, and its scouts tell the far host its own.
+ */
+static void find_way_back(const Channel *channel, const uint8_t *seen, const Head *head, uint8_t back[LANE_BYTES]) {
+    int end = head->label.end;
+    memcpy(back, seen, LANE_BYTES);
+    if (!head->home) return;
+    back[PORT_AT] = (uint8_t)head->home, back[PORT_AT + 1] = (uint8_t)(head->home >> 8);
+    if (!channel) return;
+    if (!is_accepted(channel) && end < channel->end_count) memcpy(back + DESTINATION_AT, channel->ends[end].lane + DESTINATION_AT, sizeof(uint32_t));
+    else if (channel->addresses[end]) memcpy(back + DESTINATION_AT, &channel->addresses[end], sizeof(uint32_t));
+}
+
+void pieces_arrive(Pump *pump, const uint8_t *seen, const Head *head, int count, const uint8_t *bytes, size_t stride,
                    double arrived_s) {
     if (!is_sound(head, count)) return;
     lock(pump);
@@ -171,6 +184,8 @@ void pieces_arrive(Pump *pump, const uint8_t *back, const Head *head, int count,
     Channel *channel = pump->spray ? channel_named(pump, head->label.channel, true) : NULL;
     if (channel) {
         Connection *connection = channel->connection;
+        uint8_t back[LANE_BYTES];
+        find_way_back(channel, seen, head, back);
         channel->came_s = arrived_s, channel->users++, connection->reading = true;
         if (is_accepted(channel)) way_arrived(channel, back, &head->label);
         take(pump, channel, back, head, count, bytes, stride, arrived_s);
@@ -180,9 +195,16 @@ void pieces_arrive(Pump *pump, const uint8_t *back, const Head *head, int count,
     unlock(pump);
 }
 
-/* Not on a channel that this host opened and has forgotten. Its pieces get no receipt, so it should fall silent and end. */
-static void echo(Pump *pump, const uint8_t *back, const Head *scout, double arrived_s) {
-    if (scout->label.channel & 1 && !channel_named(pump, scout->label.channel, false)) return;
+static void echo(Pump *pump, const uint8_t *seen, const Head *scout, double arrived_s) {
+    uint8_t back[LANE_BYTES];
+    if (scout->label.end >= MOST_ENDS || (scout->length && !scout->label.count)) return;
+    bool is_hidden = scout->home && scout->address && memcmp(&scout->address, seen + DESTINATION_AT, sizeof scout->address);
+    Channel *channel = channel_named(pump, scout->label.channel, is_hidden);
+    /* This host opened it, and has forgotten it. Its pieces get no receipt, so it should fall silent and end. */
+    if (!channel && scout->label.channel & 1) return;
+    if (channel && is_accepted(channel)) channel->addresses[scout->label.end] = is_hidden ? scout->address : 0;
+    if (is_hidden) channel->came_s = arrived_s;
+    find_way_back(channel, seen, scout, back);
     reply(pump, back, scout, (Receipt){.arrived_s = arrived_s});
 }
 

@@ -106,7 +106,7 @@ static void send_burst(const Pump *pump, Carrier *carrier, Burst *burst) {
     whole.msg_iovlen = (size_t)burst_parts(pump, burst, heads, parts);
     if (from.ipi_spec_dst.s_addr) add_note(&whole, IPPROTO_IP, IP_PKTINFO, &from, sizeof from);
     int source = carrier->sources[burst->way.port % carrier->source_count];
-    if (burst->count > 1 && __atomic_load_n(&carrier->segments, __ATOMIC_RELAXED)) {
+    if (burst->count > 1 && !burst->is_single && __atomic_load_n(&carrier->segments, __ATOMIC_RELAXED)) {
         messages->msg_hdr = whole;
         add_note(&messages->msg_hdr, SOL_DATAGRAMS, SEGMENT, &(uint16_t){(uint16_t)burst->datagram_bytes}, sizeof(uint16_t));
         int cause = send_all(source, messages, 1);
@@ -156,11 +156,6 @@ static Parcel parcel_of(const Pump *pump, uint64_t ticket, struct mmsghdr *read)
         uint64_t said = ~ticket;
         if (parcel.length - at >= sizeof(Head)) memcpy(&said, parcel.bytes + at, sizeof said);
         if (said != ticket) parcel.length = 0;
-    }
-    if (parcel.length) {
-        uint16_t home;
-        memcpy(&home, parcel.bytes + offsetof(Head, home), sizeof home);
-        parcel.back[PORT_AT] = (uint8_t)home, parcel.back[PORT_AT + 1] = (uint8_t)(home >> 8);
     }
     return parcel;
 }

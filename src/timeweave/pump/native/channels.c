@@ -219,25 +219,38 @@ static Flow *flow_for(Pump *pump, const Buffer *body) {
     return task ? task->run->flow ? task->run->flow : &pump->spray->prompt : flow_of(pump, header.group);
 }
 
+static void message_begin(Pump *pump, Channel *channel, Flow *flow, Buffer *body, Buffer *rest) {
+    int length = (int)(body->length + (rest ? rest->length : 0));
+    int piece_bytes = size_of_pieces(pump->spray, channel), count = (length + piece_bytes - 1) / piece_bytes;
+    Message *message = zeroed(sizeof(Message) + bits_bytes(count));
+    *message = (Message){.channel = channel, .flow = flow, .body = body, .rest = rest, .number = channel->next,
+                         .length = length, .piece_bytes = piece_bytes, .piece_count = count, .missing = count};
+    list_init(&message->line), list_init(&message->units);
+    if (channel->next - channel->oldest >= channel->mask) widen_ring(channel);
+    channel->messages[channel->next++ & channel->mask] = message;
+    flow->users++;
+    message_queue(message, &flow->fresh);
+    flow_stir(pump->spray, flow);
+}
+
 /* Takes the first of what its connection has to write. A payload that is apart from its head is borrowed. */
 static void adopt(Pump *pump, Channel *channel) {
     Node *out = &channel->connection->out;
     Buffer *body = OWNER(out->next, Buffer, node), *rest = NULL;
     list_remove(&body->node);
     if (!list_empty(out) && OWNER(out->next, Buffer, node)->lender) list_remove(&(rest = OWNER(out->next, Buffer, node))->node);
-    int length = (int)(body->length + (rest ? rest->length : 0));
-    int piece_bytes = pump->spray->given.datagram_bytes - (int)sizeof(Head), count = (length + piece_bytes - 1) / piece_bytes;
-    Message *message = zeroed(sizeof(Message) + bits_bytes(count));
-    *message = (Message){.channel = channel, .flow = flow_for(pump, body), .body = body, .rest = rest, .number = channel->next,
-                         .length = length, .piece_bytes = piece_bytes, .piece_count = count, .missing = count};
-    list_init(&message->line), list_init(&message->units);
+    Flow *flow = flow_for(pump, body);
     if (!channel_owes(channel)) channel->connection->moved_s = clock_s(pump);
-    if (channel->next - channel->oldest >= channel->mask) widen_ring(channel);
-    channel->messages[channel->next++ & channel->mask] = message;
-    message->flow->users++;
-    if (body->passing) message->flow->passed_bytes += length;
-    message_queue(message, &message->flow->fresh);
-    flow_stir(pump->spray, message->flow);
+    if (body->passing) flow->passed_bytes += (double)(body->length + (rest ? rest->length : 0));
+    message_begin(pump, channel, flow, body, rest);
+}
+
+/* It gets a new number, since receipts for its old pieces may still come. */
+void message_recut(Pump *pump, Message *message) {
+    message->body->borrowers++;
+    if (message->rest) message->rest->borrowers++;
+    message_begin(pump, message->channel, message->flow, message->body, message->rest);
+    message_end(pump, message);
 }
 
 /* In place of a write. */

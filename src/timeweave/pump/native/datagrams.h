@@ -12,7 +12,7 @@
 #include <sys/uio.h>
 
 enum { MOST_BURST = 64, MOST_BURST_PARTS = 2 * MOST_BURST + 1 };
-enum { PIECE = 1, RECEIPT, SCOUT, ECHO }; /* a scout is a bare `Head`, and its echo is a `Receipt` */
+enum { PIECE = 1, RECEIPT, SCOUT, ECHO }; /* a scout is a `Head` and any padding, and its echo is a `Receipt` */
 
 typedef struct {
     uint8_t lane[LANE_BYTES]; /* only its addresses and its destination's port matter */
@@ -33,10 +33,13 @@ typedef struct {
 
 typedef struct {
     Label label;
-    uint32_t length : 24; /* of its message */
+    uint32_t length : 24; /* of its message, or of a scout's padding */
     uint32_t speed : 7;   /* of its sender's links, as a logarithm */
     uint32_t is_free : 1; /* its sender hears nothing, so the reply may take any source port */
-    uint16_t piece, piece_bytes;
+    union {
+        struct { uint16_t piece, piece_bytes; };
+        uint32_t address; /* a scout's: its sender's own, which a gateway on the way may rewrite in IP's header */
+    };
     uint16_t behind;         /* its sender has no message open that is older by more */
     uint16_t flow, progress; /* which step it is of, and how far its sender has got in that */
     uint16_t home;           /* `Spraying.home` of its sender */
@@ -58,6 +61,7 @@ static_assert(sizeof(Receipt) == 64, "likewise");
 typedef struct {
     Way way;
     int count;
+    bool is_single; /* each must be handed to the kernel by itself */
     size_t datagram_bytes, bytes;
     union { Label label; Head head; Receipt receipt; }; /* of the first */
     Buffer *body, *rest;                                /* the message that its pieces are of, or NULL */
@@ -77,8 +81,8 @@ int burst_parts(const Pump *pump, const Burst *burst, Head heads[MOST_BURST], st
 /* Takes datagrams that lie end to end, of which all but the last have `datagram_bytes`. It checks them.
  *
  * `back` is the lane by which their sender is reached: from the address that they came to, to the
- * address that they came from, at the port `Head.home`. It must work from any source port. It is not
- * read for receipts and echoes.
+ * address that they came from. It must work from any source port. A head's `home`, unless that is 0,
+ * gives its port. It is not read for receipts and echoes.
  */
 void spray_receive(Pump *pump, const uint8_t *back, const uint8_t *bytes, size_t length, size_t datagram_bytes,
                    double arrived_s);

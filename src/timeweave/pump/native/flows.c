@@ -129,12 +129,15 @@ static bool needs_no_window(const Spray *spray, const Program *program) {
 }
 
 /* One that is alone leaves at once, unless the last ones met congestion. */
-static void begin_brief(Spray *spray, Run *run) {
+static void begin_brief(Spray *spray, const Task *task) {
+    Run *run = task->run;
     Flow *flow = run->flow = &spray->brief;
     flow->users++, flow->least_bytes = spray->given.datagram_bytes;
     if (load_bytes(flow) || !list_empty(&flow->line)) return;
     double whole_bytes = (double)run->program->sent_bytes + (double)sizeof(Header) * run->program->send_count;
-    flow->window_bytes = fmin(REOPENING * flow->window_bytes, fmax(whole_bytes, STEPLESS_BYTES));
+    const Path *path = run->net->paths[task->own];
+    double slow_bytes = fmax((MOST_QUEUE_S + 2 * path->latency_s) * path->bytes_per_s, WINDOW_UNITS * flow->least_bytes);
+    flow->window_bytes = fmin(fmin(REOPENING * flow->window_bytes, slow_bytes), fmax(whole_bytes, STEPLESS_BYTES));
     flow->is_opening = true;
 }
 
@@ -146,7 +149,7 @@ bool flow_holds(Pump *pump, Task *task) {
     if (!run->net->sprays) return false;
     bool is_brief = run->start.flags & (TINY | URGENT);
     if (!run->flow && is_brief && needs_no_window(pump->spray, run->program)) return false;
-    if (!run->flow) is_brief ? begin_brief(pump->spray, run) : begin(pump, run);
+    if (!run->flow) is_brief ? begin_brief(pump->spray, task) : begin(pump, run);
     if (task->stage != WAITING || (list_empty(&run->flow->line) && may_go(pump, run->flow, task))) return false;
     task->stage = BLOCKED, task->in_line = true, task->first_s = clock_s(pump);
     list_put(is_brief ? &run->line : &run->flow->line, &task->line);

@@ -5,7 +5,21 @@ static uint32_t check_of(const Pump *pump, const void *head, size_t bytes) {
     return (uint32_t)pump->hash((const uint8_t *)head + offsetof(Label, stamp), bytes - offsetof(Label, stamp), pump->seed);
 }
 
+static int scout_parts(const Pump *pump, const Burst *burst, Head *heads, struct iovec *parts) {
+    static uint8_t padding[UINT16_MAX]; /* never written */
+    int used = 0;
+    for (Head *head = heads; head < heads + burst->count; head++) {
+        *head = burst->head;
+        if (head < heads + burst->count - 1) head->label.count = 0;
+        head->label.check = check_of(pump, head, sizeof *head);
+        parts[used++] = (struct iovec){head, sizeof *head};
+        if (head->length) parts[used++] = (struct iovec){padding, head->length};
+    }
+    return used;
+}
+
 int burst_parts(const Pump *pump, const Burst *burst, Head heads[MOST_BURST], struct iovec parts[MOST_BURST_PARTS]) {
+    if (!burst->body && burst->label.kind == SCOUT) return scout_parts(pump, burst, heads, parts);
     if (!burst->body) {
         memcpy(heads, &burst->receipt, sizeof burst->receipt);
         heads->label.check = check_of(pump, heads, burst->bytes);
@@ -39,11 +53,12 @@ static bool read_piece(const Pump *pump, const uint8_t *datagram, size_t length,
 }
 
 static bool is_bare(const Pump *pump, const uint8_t *datagram, size_t length) {
-    Label label;
-    if (length < sizeof label) return false;
-    memcpy(&label, datagram, sizeof label);
-    size_t bytes = label.kind == SCOUT ? sizeof(Head) : label.kind == RECEIPT || label.kind == ECHO ? sizeof(Receipt) : 0;
-    return length == bytes && label.check == check_of(pump, datagram, bytes);
+    Head head;
+    if (length < sizeof head) return false;
+    memcpy(&head, datagram, sizeof head);
+    if (head.label.kind == SCOUT) return length == sizeof head + head.length && head.label.check == check_of(pump, &head, sizeof head);
+    bool is_reply = head.label.kind == RECEIPT || head.label.kind == ECHO;
+    return is_reply && length == sizeof(Receipt) && head.label.check == check_of(pump, datagram, length);
 }
 
 static bool follows(const Head *first, int count, const Head *next) {

@@ -5,6 +5,7 @@
  * units.c      a message's pieces leave in units, which are answered or sent again
  * ways.c       which ports and which source port a unit takes
  * masks.c      which source ports it may take
+ * sizes.c      how long its datagrams may be
  * delays.c     what a receipt shows of queues and round trips
  * flows.c      a group's window on this host
  * lockstep.c   the window that all senders to one rack share
@@ -134,6 +135,14 @@
 #define STUCK_S 10.0           /* of silence, which ends a channel, or a message that has come in part */
 #define IDLE_S 600.0           /* after which a channel or a flow is forgotten */
 
+/* Paths that drop long datagrams, or bursts. */
+#define DOUBT_LOSSES 3   /* in a row, a round trip apart, while the host is heard, and */
+#define DOUBT_S 0.25     /* for so long, after which scouts of several sizes go with each further one */
+#define SIZE_VOLLEYS 3   /* of those, after which the longest that came through is taken */
+#define WIDEN_S 30.0     /* between tries of longer ones after that */
+
+enum { LEAST_DATAGRAM_BYTES = 548 }; /* what every IPv4 host must take */
+enum { BESIDE, BEFORE, PROBE, SIZED, ERRANDS }; /* what a scout is for, which its label has in place of a message */
 enum { MOST_ENDS = 16, MOST_IDLE_WAYS = 4096, MOST_OPEN = 1 << 14, MOST_UNSENT_BYTES = 1 << 20 };
 enum { MOST_SEARCHED = 16 }; /* of the latest flows, for the one that a head names */
 enum { WHOLE_MESSAGE = 0x100 }; /* a receipt's verdict has this, and the cause of a refusal if there was one */
@@ -178,6 +187,12 @@ typedef struct {
     uint32_t used; /* in STAMP_S */
     float queue_s; /* that it then met; NAN if that is not known */
 } Idle;
+
+/* What is known to get through to a host. */
+typedef struct {
+    int datagram_bytes;
+    bool bursts;
+} Fit;
 
 /* A message that has come in part. */
 typedef struct {
@@ -238,6 +253,14 @@ struct Channel {
     double used_s;
     double free_s; /* until when it takes any source port, since those allowed went unanswered */
     double rival_queue_s, rival_s;
+    /* Its datagrams' size. */
+    Fit fit;        /* all zero, unless it has been narrowed */
+    double widen_s; /* when longer ones are next tried */
+    struct {        /* losses in a row */
+        int losses, volleys, weight;
+        double first_s, last_s;
+        Fit found;
+    } doubt;
     /* Its delays. */
     int leaf;   /* or -1, and then it is a region by itself */
     Region own;
@@ -246,6 +269,7 @@ struct Channel {
     Slot *slots;
     uint32_t base, slot_room;
     double came_s;
+    uint32_t addresses[MOST_ENDS]; /* its opener's, where a gateway hides them; else 0 */
 };
 
 struct Flow {
@@ -337,6 +361,7 @@ static inline void set_bit(uint64_t *bits, int place) { bits[place / 64] |= UINT
 static inline size_t bits_bytes(int count) { return (size_t)(count + 63) / 64 * sizeof(uint64_t); }
 static inline double within(double value, double least, double most) { return fmin(fmax(value, least), most); }
 static inline bool is_same(Draw a, Draw b) { return a.end == b.end && a.port == b.port; }
+static inline bool is_single(const Channel *channel) { return channel->fit.datagram_bytes && !channel->fit.bursts; }
 static inline bool is_accepted(const Channel *channel) { return channel->id & 1; }
 
 /* Its payload is still in a rank's buffer, which may be read only while its send is wanted and keeps its run busy. */
@@ -373,6 +398,7 @@ double channels_look(Pump *pump, double now_s);
 Message *message_of(const Channel *channel, uint32_t number);
 bool message_is_wanted(Pump *pump, const Message *message);
 void message_settle(Pump *pump, Message *message, const Receipt *receipt, double arrived_s);
+void message_recut(Pump *pump, Message *message); /* into shorter pieces, as a new message */
 void message_end(Pump *pump, Message *message);
 void message_queue(Message *message, Node *line); /* in its flow's line or its channel's; NULL for neither */
 
@@ -393,8 +419,16 @@ void ways_look_ahead(Pump *pump, Channel *channel, const Flow *flow, double left
 double ways_ready_s(Pump *pump, Channel *channel, const Flow *flow); /* until when a frame waits for its scouts */
 bool ways_are_in_doubt(Spray *spray, Channel *channel, double now_s);
 double ways_budget(Pump *pump, double gain); /* returns the scouts that this host may now send */
+Burst *way_scout(Pump *pump, const Channel *channel, Draw draw, int errand, const Flow *flow); /* NULL if too many wait */
 void ways_scout(Pump *pump, Channel *channel, int count);
 void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arrived_s);
+
+/* sizes.c */
+int size_of_pieces(const Spray *spray, const Channel *channel);
+void size_lost(Pump *pump, const Unit *unit, double now_s);
+void size_passed(const Message *message, const Receipt *receipt);
+void size_widen(Pump *pump, Channel *channel, Draw draw, double now_s);
+void size_echoed(const Spray *spray, Channel *channel, const Label *echo);
 
 /* masks.c */
 uint8_t allowed_port(const Spray *spray, const uint8_t *lane, uint8_t port);

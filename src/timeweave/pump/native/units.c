@@ -89,10 +89,15 @@ static bool is_silent(Pump *pump, Channel *channel) {
     return channel->silent_s;
 }
 
-/* NULL if its channel is silent. A message's units are of about one size. */
+static bool is_too_coarse(const Spray *spray, const Message *message) {
+    return LESSER(message->length, message->piece_bytes) > size_of_pieces(spray, message->channel);
+}
+
+/* NULL if it is not to go now. A message's units are of about one size. */
 static Unit *cut_fresh(Pump *pump, Message *message) {
     if (is_silent(pump, message->channel)) return message_queue(message, &message->channel->waiting), NULL;
     if (message_lies_in_rank(message) && !message_is_wanted(pump, message)) return message_end(pump, message), NULL;
+    if (is_too_coarse(pump->spray, message)) return message_recut(pump, message), NULL;
     int left = message->piece_count - message->next, most = most_pieces(pump->spray, message);
     int units = (left + most - 1) / most;
     message->moved_s = clock_s(pump);
@@ -109,6 +114,7 @@ static Unit *cut_late(Pump *pump, Unit *unit) {
     Message *message = unit->message;
     int end = unit->first + unit->count, count = 0, most = most_pieces(pump->spray, message);
     if (!message_is_wanted(pump, message)) return message_end(pump, message), NULL;
+    if (is_too_coarse(pump->spray, message)) return message_recut(pump, message), NULL;
     /* Echoes show only that its host lives. A break gives this host's frames back to Python, and relayed ones to their senders. */
     if (unit->tries >= STUCK_TRIES && clock_s(pump) > message->moved_s + STUCK_S)
         return connection_break(pump, message->channel->connection, ETIMEDOUT), NULL;
@@ -155,6 +161,7 @@ static void launch(Pump *pump, Unit *unit, Burst *burst, double now_s) {
     Flow *flow = message->flow;
     unit->bytes = pieces_bytes(message->length, message->piece_bytes, unit->first, unit->count);
     way_choose(pump, unit, now_s);
+    size_widen(pump, channel, unit->draw, now_s);
     unit->sent_s = now_s, unit->due_s = now_s + patience_s(spray, unit), unit->tries++;
     take_off(spray, unit);
     TALLY(pump, channel->ends[unit->draw.end].lane + SOURCE_AT, sent, unit->count);
@@ -163,6 +170,7 @@ static void launch(Pump *pump, Unit *unit, Burst *burst, double now_s) {
     *burst = (Burst){
         .way = way_of(channel, unit->draw),
         .count = unit->count,
+        .is_single = is_single(channel),
         .datagram_bytes = sizeof(Head) + (size_t)LESSER(message->piece_bytes, unit->bytes),
         .bytes = (size_t)unit->bytes + (size_t)unit->count * sizeof(Head),
         .head = {
@@ -242,6 +250,7 @@ static void overdue(Pump *pump, Unit *unit, double now_s) {
     int bytes = unit->bytes * missing_of(unit) / unit->count;
     if (unit->sent_s >= spray->wary_s) flow_lost(spray, unit->message, bytes);
     way_lost(pump, unit, now_s);
+    size_lost(pump, unit, now_s);
     gauge_lost(pump, unit->message, unit->draw, bytes);
     if (unit->tries >= SILENT_TRIES && channel->heard_s < unit->sent_s) channel_fall_silent(pump, channel, now_s);
     bool is_awaited = flow->run && flow->run->program->arithmetic.type != NO_SUM;
@@ -302,6 +311,7 @@ void unit_hear(Pump *pump, const Receipt *receipt, double arrived_s) {
     if (receipt->label.kind == ECHO) return ways_echoed(pump, channel, receipt, arrived_s);
     Message *message = message_of(channel, receipt->label.message);
     bool is_known = message && receipt->first < message->next;
+    if (is_known) size_passed(message, receipt);
     if (!receipt->label.count && !receipt->verdict) {
         if (is_known && count_news(message, receipt) < message->missing) take_news(message, receipt);
         return;

@@ -13,8 +13,6 @@
  */
 #include "spray.h"
 
-enum { BESIDE, BEFORE, PROBE }; /* what a scout is for, which its label has in place of a message */
-
 Way way_of(const Channel *channel, Draw draw) {
     Way way = {.port = draw.port};
     memcpy(way.lane, channel->ends[draw.end].lane, LANE_BYTES);
@@ -77,21 +75,26 @@ double ways_budget(Pump *pump, double gain) {
 static bool has_scouts_to_spare(Pump *pump) { return ways_budget(pump, 0) > MOST_SCOUTS / 2; }
 
 /* One that goes ahead of a frame names that frame's flow. */
-static void scout(Pump *pump, const Channel *channel, Draw draw, int errand, const Flow *flow) {
+Burst *way_scout(Pump *pump, const Channel *channel, Draw draw, int errand, const Flow *flow) {
+    Spray *spray = pump->spray;
     double now_s = clock_s(pump);
-    draw = allowed(pump->spray, channel, draw, now_s);
+    draw = allowed(spray, channel, draw, now_s);
     ways_budget(pump, -1);
-    pump->spray->scouts += pump->spray->wary_s && is_fair(channel, draw, errand);
-    Burst *burst = spray_reply(pump->spray);
+    spray->scouts += spray->wary_s && is_fair(channel, draw, errand);
+    Burst *burst = spray_reply(spray);
+    if (!burst) return NULL;
     Label label = {.channel = channel->id, .message = (uint32_t)errand, .kind = SCOUT, .port = draw.port, .end = draw.end};
-    if (burst) *burst = (Burst){.way = way_of(channel, draw), .count = 1, .datagram_bytes = sizeof(Head), .bytes = sizeof(Head),
-                                .head = {.label = label, .is_free = now_s < channel->free_s, .flow = flow ? flow->step : 0,
-                                         .home = (uint16_t)pump->spray->given.home}};
+    *burst = (Burst){.way = way_of(channel, draw), .count = 1, .datagram_bytes = sizeof(Head), .bytes = sizeof(Head),
+                     .head = {.label = label, .is_free = now_s < channel->free_s, .flow = flow ? flow->step : 0,
+                              .home = (uint16_t)spray->given.home}};
+    memcpy(&burst->head.address, burst->way.lane + SOURCE_AT, sizeof burst->head.address);
+    if (!burst->head.address) burst->head.address = spray->given.address;
+    return burst;
 }
 
 void ways_scout(Pump *pump, Channel *channel, int count) {
     count = (int)within(VOLLEY_SHARE * ways_budget(pump, 0), 1, count);
-    while (count--) scout(pump, channel, draw_new(pump->spray, channel), BESIDE, NULL);
+    while (count--) way_scout(pump, channel, draw_new(pump->spray, channel), BESIDE, NULL);
 }
 
 static double fullness(Spray *spray, Channel *channel, const Flow *flow) {
@@ -114,15 +117,15 @@ void ways_look_ahead(Pump *pump, Channel *channel, const Flow *flow, double left
     else channel->ahead.usual = channel->idle_count ? idle_at(channel, 0)->draw : channel->good;
     channel->ahead.has_more = false;
     channel->ahead.sent_s = now_s, channel->ahead.usual_s = channel->ahead.best_s = INFINITY, channel->ahead.is_open = true;
-    scout(pump, channel, channel->ahead.usual, BEFORE, flow);
-    scout(pump, channel, draw_new(spray, channel), BEFORE, flow);
+    way_scout(pump, channel, channel->ahead.usual, BEFORE, flow);
+    way_scout(pump, channel, draw_new(spray, channel), BEFORE, flow);
 }
 
 double ways_ready_s(Pump *pump, Channel *channel, const Flow *flow) {
     if (!channel->ahead.is_open || channel->silent_s || fmin(channel->ahead.usual_s, channel->ahead.best_s) < INFINITY) return 0;
     double wait_s = flow->usual_trip_s + AHEAD_WAIT * flow->deepest_s;
     if (!channel->ahead.has_more && clock_s(pump) >= channel->ahead.sent_s + wait_s) {
-        for (int i = 0; i < SILENT_SCOUTS && has_scouts_to_spare(pump); i++) scout(pump, channel, draw_new(pump->spray, channel), BEFORE, flow);
+        for (int i = 0; i < SILENT_SCOUTS && has_scouts_to_spare(pump); i++) way_scout(pump, channel, draw_new(pump->spray, channel), BEFORE, flow);
         channel->ahead.has_more = true;
     }
     return channel->ahead.sent_s + (1 + channel->ahead.has_more) * wait_s;
@@ -153,7 +156,7 @@ static void probe_lost(Pump *pump, Channel *channel, const Flow *flow, double no
     if (probed_s < region->healed_s) channel->lost.misses = 0;
     if (channel->lost.misses++ >= DEAD_PROBES) region->dead_s = now_s;
     channel->lost.probed_s = now_s;
-    scout(pump, channel, channel->lost.draw, PROBE, NULL);
+    way_scout(pump, channel, channel->lost.draw, PROBE, NULL);
 }
 
 /* An answer to an earlier probe shows that the way was only slow. */
@@ -265,6 +268,7 @@ void ways_echoed(Pump *pump, Channel *channel, const Receipt *echo, double arriv
     Spray *spray = pump->spray;
     Draw draw = {echo->label.end, echo->label.port};
     if (draw.end >= channel->end_count) return;
+    if (echo->label.message % ERRANDS == SIZED) return size_echoed(spray, channel, &echo->label);
     Delay delay = delay_measure(spray, channel, echo, 0, arrived_s);
     int errand = (int)echo->label.message;
     if (errand == PROBE) return hear_probe(spray, channel, draw, delay.sent_s, arrived_s);

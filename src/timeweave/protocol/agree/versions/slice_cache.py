@@ -8,7 +8,7 @@ from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.versions.predecessors import Predecessors
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.exchange.derived import verify_derived, verify_tree
-from timeweave.protocol.exchange.direct import adapt, origin, published
+from timeweave.protocol.exchange.direct import Turns, adapt, origin, published
 from timeweave.protocol.exchange.tree import tree_of, tree_slice
 from timeweave.protocol.exchange.trimmed import is_trimmed, trim
 from timeweave.protocol.liveness.timers import Clock, Timer
@@ -36,6 +36,7 @@ class Shelf:
         self._sweep = Timer(clock, self._drop_unused)
         self._now, self.predecessors = clock.now, Predecessors()
         self._held_until_s: dict[str, float] = {}  # the versions of groups that have just ended
+        self._turns = Turns()
 
     def wants(self, version: str) -> bool:
         return version in self._users
@@ -89,7 +90,10 @@ class Shelf:
                 slices[name] = part
         elif name not in slices:
             whole = slices[origin(name)]
-            part = (trim if is_trimmed(name) else adapt)(whole, roster, name)
+            if is_trimmed(name):
+                part = trim(whole, roster, name)
+            else:
+                part = adapt(whole, roster, name, self._turns.take(roster, name))
             verify_derived(part, whole, same_timetable=is_trimmed(name))
             slices[name] = part
 
