@@ -61,7 +61,8 @@ def train(rank, size, stops, has_checkpoint=False, holds_recovery=False):
         is_right = bool((state["own"] == shard_at(state.rank, STEPS, size)).all())
         rank.put(f"end{state.rank}", [is_right, applied, len(failures)])
     except timeweave.StateError as error:
-        rank.put(f"end{state.rank}", str(error))
+        assert state.rank == -1  # since the state is lost
+        rank.put(f"end{state.place}", str(error))
 
 
 def stop_at(scene, step, size=4):
