@@ -9,7 +9,7 @@ After a move, the generation before must still be held until every rank has ente
 | Option | Outcome |
 |---|---|
 | It counts again once it has a seat | `tests/control/test_one_history.py` finds a split with three ranks and four generations: both sides count the same dead rank |
-| The same, only if the record is current | Chosen. MODEL |
+| The same, only if the record is current | Chosen. It finds no split in 1,778,346 states of three ranks and four generations, nor with `min_size=1` or a host of two ranks in three generations. |
 | It counts as ended once it has heard that it is out | Not built. A job of two whose other host is silent would keep no process at all, which the rules must refuse |
 
 The review's patch counted such a host only if it happened to get the seat. With a second spare it does not, since the move had a reason. So a reform that is refused is tried again with only the outsiders that would count.
