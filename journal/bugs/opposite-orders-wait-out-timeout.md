@@ -29,3 +29,5 @@ checkpoint does, and in the other it never does. The first has only a late rank,
 **The first fix failed a healthy group,** as a tester showed: one wait of the ring had ended by its own timeout, and nothing withdrew it. Now every wait must be told of again after the ring is first seen, which costs 6.5 s.
 `test_a_ring_that_a_timeout_has_opened_fails_no_other_group` shows it. The same tester found that a ring through a subgroup which a rank has yet to make was missed.
 Another tester moved that timeout into those 6.5 s. So a process now also withdraws a wait that has failed.
+
+**Fix, for a receive from any rank.** Its process tells of all its routes, as alternatives. The controllers drop every wait that one of its steps could still end, until none is left to drop, and look for a ring among the rest. That grows with the square of the ranks, so it stops at 32 routes. `test_three_ranks_that_all_receive_from_any_fail_in_30_s` now passes, and `test_a_receive_from_any_rank_waits_while_one_rank_may_yet_answer` guards the other side.

@@ -6,6 +6,8 @@ Found by a tester, a model that had written none of the code. Release 0.5.0 has 
 
 **Cause.** A rank that goes to a reform ends its messages as one that closes the group does, and a receive from any rank ignores that. The receive also fails once all that could answer it are in the reform, but here the receivers could still answer each other.
 
-**Open.** No fix was tried. To count a reform as an exit would end these receives after 25 s. But a rank may reform at any time, so that would also fail a healthy receive that another rank answers later.
+**Not taken.** To count a reform as an exit would end these receives after 25 s. But a rank may reform at any time, so that would also fail a healthy receive that another rank answers later.
 
-**Test.** `test_a_reform_leaves_out_no_rank_that_waits_in_a_receive` in `tests/client/simulation/test_hearsay.py` is expected to fail with no source.
+**Fix.** A process that is blocked in a message asks, with its signs of life, who has gone to the reform. If any rank has, the message fails 5 s before the arrival timeout would leave this process out. Until then it may still be answered. The cost is a list of the group's ranks in those signs.
+
+**Tests.** `test_a_reform_leaves_out_no_rank_that_waits_in_a_receive` and `test_a_receive_from_any_rank_may_be_answered_while_a_reform_waits` in `tests/client/simulation/test_hearsay.py`.

@@ -14,3 +14,5 @@ One case of `test_a_handler_that_makes_no_call_hides_no_ring` is expected to fai
 **Not taken.** Leaving out `SIGTERM` and `SIGINT` would find more rings, but fail a program whose handler sends the word to stop.
 
 **Tests.** `test_a_signals_handler_may_yet_send`, and under PyTorch `test_a_running_callback_or_a_signals_handler_may_yet_send`.
+
+**Since narrowed.** A handler's code can show that it makes no call: it calls nothing, or names only plain values, loggers, events and a few standard modules (`client/session/handlers.py`). Such a handler no longer hides a ring, and the first of those two tests passes. `tests/client/test_handlers.py` has both kinds.

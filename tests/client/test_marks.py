@@ -99,3 +99,16 @@ def test_a_gather_around_its_inputs_is_not_in_place_with_several_ranks_either():
     programs, kind = Programs(3, (1, 2)), Compiler.all_gather
     assert not programs.apply(kind, outs, [outs[0][1], outs[1][2]], ()).overwrites_input
     assert programs.apply(kind, outs, [outs[0][1], outs[1][1]], ()).overwrites_input
+
+
+def test_many_open_calls_are_not_compared_one_by_one(agents):
+    first, second = agents
+    outs, data = np.zeros((60, 8), np.uint8), np.ones(8, np.uint8)
+    for out in outs:
+        first.group.start.all_to_all(out, data)
+    assert len(second.group._hazards.rivals([np.zeros(8, np.uint8)], [data])) < 20
+    for index in range(60):
+        rivals = second.group._hazards.rivals([], [outs[index, 7:]])
+        assert any(np.shares_memory(each.outs[0], outs[index]) for each in rivals)
+    with pytest.raises(ValueError, match="another group's call is still using its buffer"):
+        second.group.all_to_all(data, np.ones(8, np.uint8))

@@ -20,7 +20,7 @@ from torch.distributed.device_mesh import init_device_mesh
 
 from timeweave import CollectiveError, connect
 from timeweave.client.session import deadlocks
-from timeweave.client.torch.backend import alarms
+from timeweave.client.torch.backend import alarms, launching
 
 RANK, FOLDER = int(os.environ["RANK"]), Path(sys.argv[2])
 MINUTE = timedelta(minutes=1)
@@ -70,6 +70,56 @@ def a_distant_rank_hears():
             dist.barrier(group)
     assert (caught.value.kind, caught.value.ranks) == ("left", (3,))
     meet("raised", range(3))
+
+
+def so_it_does_under_a_default_group_of_gloo():
+    groups = [dist.new_group(it, MINUTE, "timeweave") for it in ([0, 1], [2, 3], [0, 2], [1, 3])]
+    lose(3)
+    with pytest.raises(CollectiveError) as caught:
+        for group in 2 * [it for it in groups if it != dist.GroupMember.NON_GROUP_MEMBER]:
+            dist.barrier(group)
+    assert (caught.value.kind, caught.value.ranks) == ("left", (3,))
+    meet("raised", range(3))
+
+
+def a_message_that_fails_alone_names_the_rank():
+    dist.barrier()
+    lose(3)
+    if RANK == 2:
+        receive = dist.irecv(torch.zeros(1), 3)
+        while not receive.is_completed():  # so nothing has waited for it
+            time.sleep(0.05)
+        hears_of(3, receive.wait)
+    meet("raised", range(3))
+
+
+def a_monitored_barrier_names_the_rank():
+    dist.barrier()
+    lose(3)
+    hears_of(3, dist.monitored_barrier)
+    meet("raised", range(3))
+
+
+def a_rank_is_lost_between_the_meeting_and_the_launch():
+    dist.barrier()
+    lose(3)
+    launching.SHRINK_S = 3.0
+    if RANK == 2:
+        launching.relaunch = lambda *_: time.sleep(1) or os._exit(0)
+    with pytest.raises(CollectiveError) as caught:
+        dist.shrink_group([3])
+    assert caught.value.ranks == (2, 3)
+    launching.SHRINK_S = 24.0
+    dist.shrink_group(list(caught.value.ranks))
+    dist.barrier()
+
+
+def ranks_of_separate_launchers_meet():
+    """As torchft's replicas do."""
+    os.environ.update(TIMEWEAVE_JOB=f"job{RANK // 2}", TIMEWEAVE_LAUNCH_ID=f"launch{RANK // 2}")
+    group = dist.new_group(backend="timeweave")
+    dist.all_reduce(total := torch.tensor(RANK), group=group)
+    assert total == 6
 
 
 def survivors_keep_their_groups():
@@ -255,6 +305,7 @@ def a_ring_after_rank_0():
 
 
 if __name__ == "__main__":
-    dist.init_process_group("timeweave")
+    ON_GLOO = "so_it_does_under_a_default_group_of_gloo", "ranks_of_separate_launchers_meet"
+    dist.init_process_group("gloo" if sys.argv[1] in ON_GLOO else "timeweave")
     globals()[sys.argv[1]]()
     dist.destroy_process_group()

@@ -30,6 +30,10 @@ def output(bed, folder, program):
     [
         "ddp_shrinks_by_two",
         "a_distant_rank_hears",
+        "so_it_does_under_a_default_group_of_gloo",
+        "a_message_that_fails_alone_names_the_rank",
+        "a_monitored_barrier_names_the_rank",
+        "a_rank_is_lost_between_the_meeting_and_the_launch",
         "survivors_keep_their_groups",
         "every_way_of_waiting_ends",
         "a_second_loss_is_heard_too",
@@ -39,6 +43,10 @@ def output(bed, folder, program):
 )
 def test_after_a_loss(bed, tmp_path, program):
     output(bed, tmp_path, program)
+
+
+def test_ranks_of_separate_launchers_form_a_group(bed, tmp_path):
+    output(bed, tmp_path, "ranks_of_separate_launchers_meet")
 
 
 def test_blocking_calls_in_opposite_orders_fail_before_their_timeout(bed, tmp_path):

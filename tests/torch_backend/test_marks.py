@@ -143,3 +143,49 @@ def test_compiled_code_frees_a_shared_tensor_and_views_another():
     doubled, array = use_and_free(tensor := shared(3), filled(1))
     assert doubled.eq(6).all() and array.tolist() == [2] * 8
     assert not tensor.untyped_storage().nbytes()
+
+
+def test_a_read_outside_any_call_waits_for_another_backends_result():
+    from torch.distributed._functional_collectives import AsyncCollectiveTensor
+
+    from timeweave.client.torch.deep_ep.exchange import values_of
+
+    class OtherBackends(torch.distributed.Work):
+        def wait(self, timeout=None):
+            return bool(out.fill_(7).any())
+
+    torch._C._distributed_c10d._register_work(out := filled(0), work := OtherBackends())
+    assert values_of(AsyncCollectiveTensor(out)).tolist() == [7] * 8 and work
+
+
+def test_a_long_queue_fails_without_comparing_every_pair(agent, group, monkeypatch):
+    from timeweave.client.buffers import marks
+    from timeweave.client.torch.ordering.unfinished import Unfinished
+
+    stock, walks = Unfinished.__iter__, []
+    monkeypatch.setattr(marks, "MAX_KEPT", 64)
+    works = [direct(group, filled(0), filled(1)) for _ in range(500)]
+    monkeypatch.setattr(Unfinished, "__iter__", lambda it: walks.append(0) or stock(it))
+    agent.send(ipc.Failed("host b is dead"))
+    with pytest.raises(RuntimeError, match="host b is dead"):
+        works[0].wait()
+    assert all(work.has_ended for work in works) and len(walks) < 10
+
+
+def test_a_new_calls_wait_does_not_raise_an_old_calls_error(agent, group, other_agent, other):
+    """As in Inductor's code, which sums in place and stops at the first wait that raises."""
+    register, wait = (
+        torch._C._distributed_c10d._register_work,
+        torch.ops._c10d_functional.wait_tensor,
+    )
+    outs = filled(0), filled(0), filled(0)
+    for out in outs:
+        register(out, direct(group, out, filled(1)))
+    agent.send(ipc.Failed("host b is dead"))
+    with pytest.raises(RuntimeError, match="host b is dead"):
+        wait(outs[0])
+    register(outs[1], direct(other, outs[1], filled(1)))
+    other_agent.commit()
+    assert wait(outs[1]).tolist() == [7] * 8
+    with pytest.raises(RuntimeError, match="host b is dead"):
+        wait(outs[2])

@@ -93,8 +93,7 @@ def test_a_call_that_is_repeated_in_another_group_succeeds(
     work = direct(other, tensor, filled(1))
     other_agent.commit()
     assert work.wait() and tensor.tolist() == [7] * 8
-    with pytest.raises(RuntimeError, match="host b is dead"):  # as on Gloo
-        wait_tensor(tensor)
+    assert wait_tensor(tensor).tolist() == [7] * 8
 
 
 def test_a_reduce_is_waited_for_where_it_only_reads(agent, group, in_flight):

@@ -328,10 +328,7 @@ def test_so_it_does_if_the_failed_call_is_of_another_connection():
     assert (error.kind, error.hosts, error.ranks) == ("dead", ("h2",), ())
 
 
-@pytest.mark.parametrize(
-    "source",
-    [0, pytest.param(None, marks=still_open("a reform looks like a close", "^left out"))],
-)
+@pytest.mark.parametrize("source", [0, None])
 def test_a_reform_leaves_out_no_rank_that_waits_in_a_receive(source):
     def work(group):
         subgroup = group.subgroup(range(3))
@@ -349,3 +346,43 @@ def test_a_reform_leaves_out_no_rank_that_waits_in_a_receive(source):
         results = stage.results(stage.launch(work, range(6), timeout_s=30))
         sizes = [len(each.members) for each in results[:3]]
         require(sizes == [6] * 3, f"left out: the reforms ended with {sizes} members")
+
+
+def test_a_receive_from_any_rank_may_be_answered_while_a_reform_waits():
+    def work(group):
+        group.barrier()
+        if group.rank == 1:
+            group.recv(np.zeros(1))
+        elif group.rank == 2:
+            stage.sleep(50)
+            group.send(np.zeros(1), 1)
+        return len(group.reform().members)
+
+    with staged(3) as stage:
+        assert stage.results(stage.launch(work, range(3), timeout_s=60)) == [3] * 3
+
+
+def test_survivors_make_a_subgroup_though_an_agent_has_restarted_since_the_loss():
+    def work(group):
+        group.barrier()
+        stage.sleep(1000 if group.rank == 3 else 5)
+        with pytest.raises(CollectiveError):
+            group.barrier()
+        stage.sleep(20 + 10 * (group.rank == 0))
+        return bool(group.subgroup(range(3)).barrier())
+
+    with staged(4) as stage:
+        programs = stage.launch(work, range(4))
+        stage.kernel.run(3)
+        stage.kill(3, programs[3])
+        stage.kernel.run(10)
+        stage.cluster.restart_agent("h1", 1)
+        assert stage.results(programs[:3]) == [True] * 3
+
+
+def test_a_paused_controller_puts_off_the_error_of_connect_by_little():
+    with staged(2) as stage:
+        stage.kernel.run(1)
+        stage.cluster.pause_leader(60)
+        (error,) = stage.results(stage.launch(lambda _: None, range(2), timeout_s=4)[:1], 8.6)
+        assert isinstance(error, CollectiveError)

@@ -199,10 +199,7 @@ def errors_within(due_s, stage, programs):
         signal.SIG_IGN,
         signal.default_int_handler,
         partial(asyncio.Runner()._on_sigint, main_task=None),
-        pytest.param(
-            lambda *_: None,
-            marks=still_open("it might make a call", "^they failed late"),
-        ),
+        lambda *_: None,
     ],
     ids=["ignored", "Python's", "asyncio's", "the program's"],
 )
@@ -230,7 +227,6 @@ def test_a_subgroup_that_was_used_and_dropped_makes_no_ring(late_s):
         assert stage.results(stage.launch(work, range(3), timeout_s=600)) == [True] * 3
 
 
-@still_open("such a receive needs no rank by itself", "^they failed late")
 def test_three_ranks_that_all_receive_from_any_fail_in_30_s():
     with staged(3) as stage:
         errors_within(30, stage, stage.launch(lambda group: group.recv(np.zeros(1)), range(3)))
@@ -248,3 +244,27 @@ def test_a_pause_does_not_put_off_the_error_of_opposite_orders():
             each.freeze()
             stage.cluster.world.after(14.5, each.thaw)
         errors_within(20.5, stage, programs)
+
+
+def test_a_receive_from_any_rank_waits_while_one_rank_may_yet_answer():
+    """Ranks 0 and 1 wait for each other, and rank 2 waits for the late rank 3."""
+
+    def work(group):
+        if group.rank == 3:
+            stage.sleep(60)
+        else:
+            group.recv(np.zeros(1), [None, 0, 3][group.rank])
+        return group.rank == 1 or bool(group.send(np.zeros(1), [1, None, 0, 2][group.rank]))
+
+    with staged(4) as stage:
+        assert stage.results(stage.launch(work, range(4), timeout_s=600)) == [True] * 4
+
+
+def test_a_ring_through_a_receive_from_any_rank_and_a_barrier_is_found():
+    def work(group):
+        group.barrier()
+        return group.barrier() if group.rank else group.recv(np.zeros(1))
+
+    with staged(3) as stage:
+        errors = errors_within(30, stage, stage.launch(work, range(3), timeout_s=600))
+        assert [each.kind for each in errors] == ["mismatch"] * 3

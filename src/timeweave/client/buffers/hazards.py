@@ -32,6 +32,7 @@ from timeweave.model.cause import Cause, Kind
 from timeweave.remote.rendezvous import without_numbers
 
 MAX_REMAINS = 1024
+MAX_UNLISTED = 16  # so few calls are quicker to compare one by one
 EARLIER_FAILED = "an earlier call on the same buffer failed, and keeps it until its wait() raises"
 OWNED = (
     "another group's call is still using its buffer. Since 0.7, one group owns a buffer at a time: "
@@ -44,9 +45,11 @@ class Uses:
 
     def __init__(self) -> None:
         self.calls: dict[OpenCall, object] = {}
-        self.transfers: dict[Transfer, tuple[object, dict[Transfer, None]]] = {}  # and its bucket
-        self.sends: Spans[Transfer] = Spans()
-        self.receives: Spans[Transfer] = Spans()
+        self.unlisted: dict[OpenCall, None] = {}  # the calls that are not in the `Spans`
+        self.has_listed = False
+        self.transfers: dict[Transfer, tuple[object, dict[Use, None]]] = {}  # and its bucket
+        self.read: Spans[Use] = Spans()
+        self.written: Spans[Use] = Spans()
         self.remains: dict[Remains, None] = {}  # of closed groups
         self.unseen: Unseen[Pending | Transfer] = Unseen()
         self.running_callbacks: set[object] = set()
@@ -95,11 +98,37 @@ class Hazards:
 
     def rivals(self, outs: list[np.ndarray], datas: list[np.ndarray]) -> list[Use]:
         """The calls that share a buffer with one that is being made, and some others."""
-        uses, near = self._uses, list[Use](self.calls.copy())
-        if uses.transfers:
-            near += (each for array in outs + datas for each in uses.receives.near(array))
-            near += (each for array in outs for each in uses.sends.near(array))
+        uses = self._uses
+        if len(uses.unlisted) > MAX_UNLISTED:
+            self._list_calls()
+        near = list[Use](uses.unlisted.copy())  # first, since a call moves from there to the spans
+        if uses.transfers or (uses.has_listed and uses.calls):
+            near += (each for array in outs + datas for each in uses.written.near(array))
+            near += (each for array in outs for each in uses.read.near(array))
         return near
+
+    def add_call(self, call: OpenCall, group: object) -> None:
+        self._uses.unlisted[call], self.calls[call] = None, group
+
+    def remove_call(self, call: OpenCall) -> None:
+        self.calls.pop(call, None)
+        self._uses.unlisted.pop(call, None)
+        for bucket in call.buckets:
+            bucket.pop(call, None)
+
+    def _list_calls(self) -> None:
+        uses = self._uses
+        uses.has_listed = True
+        for call in uses.unlisted.copy():
+            if call.keeps_a_place:  # its buffers are not known yet
+                continue
+            sides = (uses.written, call.outs), (uses.read, call.datas)
+            call.buckets = [spans.bucket(it) for spans, arrays in sides for it in arrays if it.size]
+            for bucket in call.buckets:
+                bucket[call] = None
+            uses.unlisted.pop(call, None)
+            if call not in self.calls:  # it has ended meanwhile
+                self.remove_call(call)
 
     def enter(
         self,
@@ -140,7 +169,7 @@ class Hazards:
         return [(out, out.copy()) for out in outs if overlap([out], results)] if results else ()
 
     def _unseen_results(self, group: object) -> list[np.ndarray]:
-        ended = (each for each in self.unseen if each.outcome and each._channel is not group)
+        ended = (each for each in self.unseen if each._channel is not group)
         return [out for each in ended for out in each.outs]
 
     def error_behind(self, failed: Use, group: object) -> CollectiveError:
@@ -158,11 +187,9 @@ class Hazards:
 
     def add(self, transfer: Transfer, group: object) -> None:
         if transfer.array.size:
-            spans = self._uses.receives if transfer.incoming else self._uses.sends
+            spans = self._uses.written if transfer.incoming else self._uses.read
             self._uses.transfers[transfer] = group, (bucket := spans.bucket(transfer.array))
             bucket[transfer] = None
-            if transfer.incoming:
-                self.unseen.add(transfer)
 
     def remove(self, transfer: Transfer) -> None:
         if listed := self._uses.transfers.get(transfer):
@@ -189,7 +216,7 @@ class Hazards:
             if not (keeps_remains or each.pending.outcome):
                 continue
             if isinstance(each, OpenCall):
-                self.calls.pop(each, None)
+                self.remove_call(each)
             else:
                 self.remove(each)
             if keeps_remains and not each.pending.has_raised:

@@ -23,7 +23,7 @@ import numpy as np
 from timeweave.client.buffers.arguments import overlap
 
 MAX_KEPT = 1024  # past this, a program that calls on and on gets its outputs back unmarked
-MAX_UNSEEN = 256  # of the latest calls
+MAX_UNSEEN = 64  # of the latest results, which every call is compared with
 
 Arrays = list[np.ndarray]
 Copies = Sequence[tuple[np.ndarray, np.ndarray]]  # outputs, each with what it held before its call
@@ -83,14 +83,14 @@ class Marks:
 class Handle(Protocol):
     @property
     def is_unseen(self) -> bool:
-        """Whether its call has succeeded or yet may, and the program does not know of its end."""
+        """Whether the program has yet to learn that its call has succeeded."""
 
 
 H = TypeVar("H", bound=Handle)
 
 
 class Unseen(Generic[H]):
-    """For rule 4: the handles that the program holds, and has yet to wait for. It takes no lock."""
+    """For rule 4: successful calls, while the program holds their handles. It takes no lock."""
 
     def __init__(self) -> None:
         self.references: dict[weakref.ref[H], None] = {}

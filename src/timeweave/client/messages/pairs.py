@@ -464,8 +464,9 @@ class Pairs:
         """The calling thread will do nothing else until that has ended."""
         family, channels = self.group._family, self._awaited_by(transfer)
         family.standstill.note([(weakref.ref(it), it.ledger.numbered) for it in channels], since_s)
-        if len(channels) == 1:
-            family.waits.tell(channels[0], transfer, threading.get_ident(), since_s)
+        # After an exit, a receive from any rank fails by itself, and names the rank that has gone.
+        if len(channels) == 1 or (channels and not self._exits):
+            family.waits.tell(channels, transfer, threading.get_ident(), since_s)
 
     def _awaited_by(self, transfer: Transfer) -> list[Channel]:
         """It cannot end before one of these has made a step. Empty if it waits for no route."""

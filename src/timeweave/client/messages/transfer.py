@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, Protocol, TypeAlias
 
 import numpy as np
 
-from timeweave.client.buffers.marks import Copies, mark, put_back
+from timeweave.client.buffers.marks import Copies, Unseen, mark, put_back
 from timeweave.client.session.bell import Bell
 from timeweave.client.session.entry import tries_from_entry
 from timeweave.client.session.errors_met import Book, Way
@@ -59,6 +59,7 @@ class Arrival:
 
 class _Hazards(Protocol):
     running_callbacks: set[object]
+    unseen: Unseen[Any]
 
     def remove(self, transfer: Transfer) -> None: ...
 
@@ -129,8 +130,7 @@ class Transfer(Notifier):
 
     @property
     def is_unseen(self) -> bool:
-        has_failed = isinstance(self.outcome, CollectiveError)
-        return not (self._is_seen or self.has_had_callback or has_failed)
+        return not (self._is_seen or self.has_had_callback)
 
     def done(self) -> bool:
         """A send's arrival timeout counts from the first poll. A receive may only be listening."""
@@ -211,6 +211,8 @@ class Transfer(Notifier):
     def finish(self, outcome: Receipt | CollectiveError) -> None:
         """For the group's own use."""
         if isinstance(outcome, Receipt):
+            if self.incoming:
+                self._pairs.hazards.unseen.add(self)
             self._pairs.hazards.remove(self)
         elif type(outcome) is CollectiveError and not self.behind:  # else it never had its array
             mark(self.outs, [])

@@ -41,6 +41,7 @@ from timeweave.client.session.pending import Pending, Receipt
 from timeweave.client.session.resuming import RESUME_S, Resumption
 from timeweave.client.session.turns import Turns
 from timeweave.client.subgroups.family import Family
+from timeweave.client.subgroups.offspring import Child
 from timeweave.errors import CollectiveError, TimeweaveError
 from timeweave.model.cause import Cause, Kind
 from timeweave.model.membership import Departure
@@ -67,6 +68,8 @@ DOUBT_S = 4.0  # after a resumption, for which a failure may be another restart 
 JUST_STEPPED_S = 5.0
 PARENT_READ_S = 0.1  # for a parent group's thread to read what has come
 OWN_VERDICT_S = 2.0  # for which a subgroup goes on after its step of `run` has failed
+TO_REFORM_S = 5.0  # for a program to get from an error to a reform that has been waiting for it
+ANY_CALL = 0  # the key of a step that no rank ever calls
 QUICK_COPY_BYTES = 2 << 20  # a thread that waits for such a call copies its own block, unaided
 MAX_OPEN_CALLS = 64  # a further one waits, which bounds the scratch memory and the agent's queue
 FORKED = "a group cannot be used in a process forked from its own"
@@ -106,6 +109,7 @@ class _Wishes:
 class _Clocks:
     doubt_until_s = 0.0
     failed_s = math.inf
+    no_reform_s = 0.0  # when it was last known that no rank had gone to one
     link_free_s = 0.0  # of the link inside the host
 
 
@@ -122,6 +126,10 @@ class _Ended(Exception):
 
     def __init__(self, verdict: ipc.Failed | None) -> None:
         self.verdict = verdict
+
+
+def _is_route(channel: Child) -> bool:
+    return bool(family_of(channel.seat.first.group))
 
 
 class Channel:
@@ -286,7 +294,6 @@ class Channel:
         pending = Pending(self)
         if not awaited:
             pending.outs = operation.outs
-            self.hazards.unseen.add(pending)
         with self._lock:
             self.check()
             is_sequel = False
@@ -298,7 +305,7 @@ class Channel:
                 self._deadline.note_call()
             call = self.ledger.add(operation, pending)
             call.is_sequel = is_sequel
-            self.hazards.calls[call] = self
+            self.hazards.add_call(call, self)
             self._release(call)
         if operation.own_blocks:
             is_quick = awaited and operation.program.moved_bytes <= QUICK_COPY_BYTES
@@ -321,7 +328,7 @@ class Channel:
                 return
             place = self.ledger.unsent[0]
             assert place.pending is pending
-            self.hazards.calls.pop(place, None)
+            self.hazards.remove_call(place)
             pending.outcome = receipt  # first, since Ctrl-C must leave no call without one
             self.ledger.skip(place)
         self._bell.ring()
@@ -597,7 +604,9 @@ class Channel:
                 call.deliver()
             if call.not_before_s and (early_s := call.not_before_s - time.monotonic()) > 0:
                 self._pause(early_s)
-            self.hazards.calls.pop(call, None)
+            if call.pending.outs:
+                self.hazards.unseen.add(call.pending)
+            self.hazards.remove_call(call)
             self.ledger.returned = call.last_step
             call.pending.outcome = call.receipt()
             calls.popleft()
@@ -655,6 +664,8 @@ class Channel:
         seat, standstill = self.seat, self._family.standstill
         waiting = seat.offspring.waiting() | standstill.below(seat.first.group)
         awaited = tuple(Awaited(key, each.seat.members) for key, each in waiting.items())
+        if is_listening := any(map(_is_route, standstill.below(seat.first.group).values())):
+            awaited += (Awaited(ANY_CALL, seat.members),)  # to hear who has gone to a reform
         is_in_time, absent = seat.show_life(self.failure, self.unreachable, self.departure, awaited)
         waiting, blocked = seat.offspring.waiting(), standstill.below(seat.first.group)
         if blocked.keys() <= {key for key, _ in absent}:
@@ -662,7 +673,23 @@ class Channel:
         for key, ids in absent:
             if channel := waiting.get(key):
                 channel.abort_for_reform(ids, str(self.failure), self.cause)
+        if is_listening:
+            self._end_listening(dict(absent).get(ANY_CALL, ()), blocked.values())
         return is_in_time
+
+    def _end_listening(self, reformers: Iterable[int], blocked: Iterable[Child]) -> None:
+        """Other ranks may still answer a message, so it fails only as a reform's patience ends."""
+        clocks, now_s = self._clocks, time.monotonic()
+        if not (ranks := [self.seat.members.index(each) for each in reformers]):
+            clocks.no_reform_s = now_s
+            return
+        since_s = max(clocks.failed_s, clocks.no_reform_s)
+        if now_s > since_s + self.seat.arrival_timeout_s - TO_REFORM_S:
+            words = (
+                f"it waited for a message until reform() on {name_ranks(ranks)} could wait no more"
+            )
+            for route in filter(_is_route, blocked):
+                route.abort(f"aborted: {words}", cause=self.cause)
 
     def abort_for_reform(self, ids: Iterable[int], failure: str, cause: Cause | None) -> None:
         """This subgroup waits for ranks that have gone to the reform of a parent that failed."""
@@ -750,13 +777,19 @@ class Channel:
         self._pause(PARENT_READ_S)
         if any(each.phase is RESUMING for each in ancestors):  # first, as it leads to the others
             return True
-        # A parent that a rank has left resumes no more, so it knows nothing of restarts since.
+        # A parent that has ended resumes no more, so it knows nothing of restarts since.
+        if self._has_a_new_agent and any(each.failure for each in ancestors):
+            return True
         has_departure = any(each.departure for each in ancestors)
         return self._is_outdated() or (has_departure and self._has_lost_an_agent(verdict))
 
     def _has_lost_an_agent(self, verdict: ipc.Failed) -> bool:
+        return verdict.agent_gone or self._has_a_new_agent
+
+    @property
+    def _has_a_new_agent(self) -> bool:
         agents = (member.incarnation for member in self.seat.membership.members)
-        return verdict.agent_gone or self.agent.incarnation not in agents
+        return self.agent.incarnation not in agents
 
     def _new_attempt(self) -> Resumption:
         return Resumption(self.seat, self.ledger.progress_to_resume, lambda: self._nudges.put(None))

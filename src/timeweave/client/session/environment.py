@@ -126,6 +126,13 @@ def _this_launcher(torchrun: bool, on_one_node: bool) -> str:
     return hashlib.sha256(repr(parts).encode(errors="replace")).hexdigest()[:12]
 
 
+def job_and_launch_id(launch_id: str | None = None) -> tuple[str, str]:
+    """From the environment, but for an id that is given."""
+    launch_id = os.environ.get(SPARE_OF) or launch_id or os.environ.get("TIMEWEAVE_LAUNCH_ID", "")
+    jobs = names_in(launch_id)[0], *_values("TIMEWEAVE_JOB", "SLURM_JOB_ID"), "default"
+    return next(filter(None, jobs)), launch_id
+
+
 def identify(
     state_dir: str | os.PathLike[str] | None,
     host: str | None,
@@ -149,17 +156,16 @@ def identify(
         raise InputError(f"this process's ranks {list(ranks)} must ascend within 0 to {size - 1}")
     if (spare_of := os.environ.get(SPARE_OF)) == "":  # a script has failed to find the id
         raise InputError(f"{SPARE_OF} is empty: give the launch's id, or unset it for a new launch")
-    launch_id = spare_of or launch_id or os.environ.get("TIMEWEAVE_LAUNCH_ID", "")
-    its_job, its_name = names_in(launch_id)
+    its_job, launch_id = job_and_launch_id(launch_id)
+    its_name = names_in(launch_id)[1]
     if not launch and len(ranks) == size:
         launch = _name_of_whole_launch(size, its_name, launch_id)
     launch = launch or its_name or _launch_name(launch_id)
-    job = job or its_job
     limited = os.environ.get("TIMEWEAVE_RANK_BYTES_PER_S")
     return Identity(
         state,
         host or host_name(),
-        job or os.environ.get("TIMEWEAVE_JOB") or os.environ.get("SLURM_JOB_ID") or "default",
+        job or its_job,
         launch,
         ranks,
         size,

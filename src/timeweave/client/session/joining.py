@@ -39,6 +39,7 @@ from timeweave.signals import raise_if_handlers
 
 DECISION_S = 10.0  # a member's time for the grace and a failover, beyond its wait for others
 GREETING_S = 1.0
+ANSWER_S = 0.5  # for a request and its answer to travel
 AWAY_S = 3.0  # for which a rank renews its sign of life after its agent has stopped in order
 PAUSED_S = 16.0  # or while it is silent, since a pause of 15 s must pass
 IN_CONTACT_S = 8.0  # more than the age of what is known of hosts that reach each other
@@ -136,6 +137,8 @@ class Joiner:
                 leaving = welcome is None or left_s <= 0
                 try:
                     timeout_s = POLL_S if left_s <= 0 else 5 * POLL_S
+                    if request.generation < 0:  # a silent controller must not put off its error
+                        timeout_s = min(timeout_s, max(left_s, 0) + POLL_S + ANSWER_S)
                     answer = self._ask(replace(request, withdrawn=leaving), timeout_s)
                 except Unavailable as error:
                     self.waiting = str(error)

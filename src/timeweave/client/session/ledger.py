@@ -19,7 +19,7 @@ from __future__ import annotations
 
 import contextlib
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from math import inf
 from typing import Any
 
@@ -45,6 +45,8 @@ NOTHING = Operation(Program(), None, Arguments([], [], [], [], False))
 
 
 class OpenCall:
+    buckets: Sequence[dict[Any, None]] = ()  # where `Hazards` has listed it
+
     def __init__(self, operation: Operation, pending: Pending, first_step: int) -> None:
         self.operation, self.pending = operation, pending
         self.first_step, self.last_step = first_step, first_step + len(operation.program.steps) - 1
@@ -69,6 +71,11 @@ class OpenCall:
         marked_s = sum(each.nbytes for each in self.outs) / MARKED_BYTES_PER_S
         lent_bytes = sum(region.length for region in self.operation.lent_outs)
         return marked_s + lent_bytes / TAKEN_BACK_BYTES_PER_S
+
+    @property
+    def keeps_a_place(self) -> bool:
+        """Whether `Channel.fill` has yet to give it its step."""
+        return any(not step.packet for step in self.operation.program.steps)
 
     def goes_on_after(self, step: int) -> bool:
         return step < self.last_step or self.operation.program.preliminary

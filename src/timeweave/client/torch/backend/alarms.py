@@ -21,7 +21,6 @@ from typing import Any, NamedTuple
 import torch
 
 from timeweave.agent import ipc
-from timeweave.client.group import Group
 from timeweave.client.messages.transfer import Transfer
 from timeweave.client.session.agent_socket import AgentSocket
 from timeweave.client.session.channel import Channel
@@ -61,18 +60,17 @@ class _Knowledge(NamedTuple):
 
 
 class Alarms:
-    """One launch's, in one process. Causes hold the launch's rank ids."""
+    """For process groups of one process that have the same global ranks, which causes hold."""
 
-    def __init__(self, kin: dict[Any, str], launch: Group) -> None:
-        self._kin, self._identity = kin, launch._identity
-        self._unmade = f"{launch_name(launch._request.group)}/"
+    def __init__(self, kin: dict[Any, str]) -> None:
+        self._kin = kin
         self._marks: _Marks = {}
         self._counts: dict[Owner, int] = {}  # of their calls, when the marks were last checked
         self._known: dict[threading.Thread, _Knowledge] = {}
         self._started, self._lock = threading.Lock(), threading.RLock()
 
     def start(self) -> None:
-        """Once the launch has a second group."""
+        """Once there is a second group."""
         if self._started.acquire(blocking=False):
             self._thread = Watcher(self._watch, "timeweave-alarms")
             self._thread.start()
@@ -108,7 +106,8 @@ class Alarms:
         dates_s, now_s = [], time.monotonic()
         for runner in self._kin.copy():
             group = runner.group
-            if set(cause.ranks) & set(group._pairs.cause.ranks) & set(group.members):
+            lost = set(group._pairs.cause.ranks) & set(group.members)
+            if set(cause.ranks) & set(runner.in_global_ranks(lost)):
                 latest_s = now_s - group._request.silence_s * (cause.kind == "silent")
                 dates_s.append(min(group._channel.fault_s, latest_s))
         return min(dates_s, default=now_s - GRACE_S)
@@ -135,20 +134,28 @@ class Alarms:
                     self._give()
 
     def _give(self) -> None:
-        own, scopes = self._identity, dict[_Mark, list[str]]()
+        launches = {launch_name(it.group._request.group): it for it in self._kin.copy()}
+        scopes = dict[tuple[str, _Mark], list[str]]()
         marks = ((runner, mark) for runner, its in self._withdraw().items() for mark in its)
         for runner, mark in marks:
             if time.monotonic() < mark.due_s:
                 continue
             if not runner:
-                scopes.setdefault(mark, []).append(self._unmade)
+                for launch in launches:
+                    scopes.setdefault((launch, mark), []).append(f"{launch}/")
             elif not (group := runner.group)._channel.failure_of_messages:
-                scopes.setdefault(mark, []).extend((group._request.group, group._pairs._family))
-        for (cause, lost_s, _), names in scopes.items():
+                launches.setdefault(launch := launch_name(group._request.group), runner)
+                its = group._request.group, group._pairs._family
+                scopes.setdefault((launch, mark), []).extend(its)
+        for (launch, (cause, lost_s, _)), names in scopes.items():
+            own, told = (
+                launches[launch].group._identity,
+                launches[launch].in_ids(cause).to_pass_on(),
+            )
             with contextlib.closing(AgentSocket(own.state, own.host, GREETING_S)) as agent:
                 for start in range(0, len(names), SCOPES_AT_ONCE):
                     some, age_s = names[start : start + SCOPES_AT_ONCE], time.monotonic() - lost_s
-                    agent.send(ipc.GiveAlarm(tuple(some), own.ranks[0], cause.to_pass_on(), age_s))
+                    agent.send(ipc.GiveAlarm(tuple(some), own.ranks[0], told, age_s))
 
     def _heed_all(self, since_s: dict[int, float]) -> dict[int, float]:
         """Takes and returns when each open call was first seen."""
@@ -164,13 +171,14 @@ class Alarms:
         pending = work.parts[-1].pending if work.parts else None
         message = pending if isinstance(pending, Transfer) else None
         for channel in _channels(work, message):
-            for cause, (heard_s, lost_s) in channel.alarms.copy().items():
+            for told, (heard_s, lost_s) in channel.alarms.copy().items():
+                cause = Cause(told.kind, work.runner.in_global_ranks(told.ranks), told.hosts)
                 is_urgent = since_s < lost_s + URGENT_S and not (message and message.peer is None)
                 is_due = heard_s > since_s + (PATIENCE_S if is_urgent else GRACE_S)
                 if is_due and not self._is_meant(work, message, cause, lost_s):
                     self.meet(cause, WORDS)
                     hosts = ", ".join(cause.hosts[:8])
-                    work.runner.group._abort(f"{WORDS}a rank on {hosts}", cause)
+                    work.runner.group._abort(f"{WORDS}a rank on {hosts}", told)
                     return
 
     def _is_meant(self, work: Work, message: Transfer | None, cause: Cause, lost_s: float) -> bool:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import weakref
 from collections.abc import Mapping
 from typing import Any
 
@@ -18,6 +19,8 @@ from timeweave.client.torch.interop import through_cpp
 from timeweave.client.torch.interop.compiling import register_kernels
 from timeweave.client.torch.options import NAME, Options, priority_in
 from timeweave.errors import InputError
+
+_kin = weakref.WeakKeyDictionary[dist.ProcessGroup, dict[Runner, str]]()  # by the default group
 
 
 def create(options: Any, caller: Mapping[str, Any]) -> dist.ProcessGroup:
@@ -51,12 +54,22 @@ def create(options: Any, caller: Mapping[str, Any]) -> dist.ProcessGroup:
         assert part, "PyTorch asks only the members"
         runner, store = part, dist.PrefixStore(options.group_id, world.get_group_store())
     else:  # with no global ranks, it may reach beyond this process's world
-        ranks = ranks or list(range(options.group_size))
-        runner, store = launch(options.store, options.group_rank, ranks, *settings)
+        names = ranks or list(range(options.group_size))
+        runner, store = launch(options.store, options.group_rank, names, *settings)
+        if ranks and world:
+            _join_others(runner, world, options.group_id)
     runner.group.timeout_s = timeout_s or runner.group.timeout_s
     if not others:
         return TimeweaveProcessGroup(runner, store)
     return MixedProcessGroup(runner, store, _group_of(others, options, store, caller))
+
+
+def _join_others(runner: Runner, world: dist.ProcessGroup, name: str) -> None:
+    """Under another backend's default group, each group is a launch. They pass on their losses."""
+    if other := next(iter(_kin.get(world, {}).copy()), None):
+        other.adopt(runner, name)
+    else:
+        _kin[world] = runner.kin
 
 
 def _timeout_in(options: Any) -> float | None:

@@ -3,24 +3,42 @@
 from __future__ import annotations
 
 import hashlib
+import json
 import secrets
 import time
 from contextlib import closing, suppress
 from datetime import timedelta
+from functools import partial
+from typing import NamedTuple
 
 import torch.distributed as dist
 
 from timeweave.client.buffers.arguments import RefusedCall
 from timeweave.client.group import connect
 from timeweave.client.session import deadlocks
+from timeweave.client.session.environment import job_and_launch_id
+from timeweave.client.torch.backend.probes import Lookout
 from timeweave.client.torch.backend.runner import Runner
 from timeweave.client.torch.ordering.idle_threads import idle_threads
+from timeweave.client.torch.ordering.work import loss_of
 from timeweave.errors import CollectiveError, InputError
 from timeweave.remote.rendezvous import name_ranks, renumber
 
 CONNECT_S = 30.0  # the ranks have just met, so this is time for the agents and the controllers
-RELAUNCH_S, LAST_TRY_S = 28.0, 4.0  # so that a loss ends either within 30 s
+RELAUNCH_S = 28.0  # so that a loss ends it within 30 s
+SHRINK_S, LAST_TRY_S = 24.0, 4.0  # likewise, though a silent controller adds up to 4.5 s
 SHORTEST_POLL_S, LONGEST_POLL_S = 1e-4, 0.02
+
+
+class Origin(NamedTuple):
+    """What a process's launcher has told it. A group's ranks may come from several launchers."""
+
+    job: str
+    launch_id: str
+
+    @classmethod
+    def own(cls) -> Origin:
+        return cls(*job_and_launch_id())
 
 
 def launch(
@@ -32,8 +50,8 @@ def launch(
     priority: int = 0,
 ) -> tuple[Runner, dist.Store]:
     """Blocks until all have come."""
-    name = agree_on_launch(store, rank, global_ranks, timeout)
-    runner = _connect(name, CONNECT_S, rank, global_ranks, timeout, silence_s, priority)
+    name, origin = agree_on_launch(store, rank, global_ranks, timeout)
+    runner = _connect(name, origin, CONNECT_S, rank, global_ranks, timeout, silence_s, priority)
     return runner, dist.PrefixStore(name, store)
 
 
@@ -45,33 +63,48 @@ def shrink(old: Runner, kept: list[int], global_ranks: list[int]) -> Runner:
     shared, rank = (old.group._request.group, kept), kept.index(old.rank)
     meeting = old.part(kept, "shrinking", old.timeout)
     assert meeting
+    origin = Origin(old.group._identity.job, old.group._identity.launch_id)
+    go_on = partial(relaunch, old, shared, origin, rank, global_ranks)
     with closing(meeting.group):
         del meeting.kin[meeting]
         try:
             meeting.group.barrier()
         except CollectiveError as failure:
             error = meeting.shown(meeting.explain(failure))
-            with suppress(CollectiveError):  # only an agent was lost, and it is back
-                return relaunch(old, shared, rank, global_ranks, timedelta(seconds=LAST_TRY_S))
-            left_out = set(old.global_ranks).difference(meeting.global_ranks)
-            error.ranks = tuple(sorted(left_out.union(error.ranks)))
-            raise error from None
-        return relaunch(old, shared, rank, global_ranks, timedelta(seconds=RELAUNCH_S))
+            if error.kind != "no-schedule":  # else there is no controller, and no time left
+                with suppress(CollectiveError):  # only an agent was lost, and it is back
+                    return go_on(timedelta(seconds=LAST_TRY_S))
+        else:
+            with closing(Lookout(meeting.group, range(len(kept)))) as lookout:
+                try:
+                    return go_on(timedelta(seconds=SHRINK_S))
+                except CollectiveError as failure:
+                    loss = loss_of(lookout.failure) and lookout.failure
+                    error = meeting.shown(meeting.explain(loss)) if loss else failure
+        left_out = set(old.global_ranks).difference(meeting.global_ranks)
+        error.ranks = tuple(sorted(left_out.union(error.ranks)))
+        raise error from None
 
 
 def relaunch(
-    old: Runner, shared: object, rank: int, global_ranks: list[int], within: timedelta
+    old: Runner,
+    shared: object,
+    origin: Origin,
+    rank: int,
+    global_ranks: list[int],
+    within: timedelta,
 ) -> Runner:
     """With no store, which may have been lost with a rank. Only these ranks know `shared`."""
     name = hashlib.sha256(repr(shared).encode()).hexdigest()[:16]
     settings = old.timeout, old.silence_s, old.group.priority
-    new = _connect(name, within.total_seconds(), rank, global_ranks, *settings)
+    new = _connect(name, origin, within.total_seconds(), rank, global_ranks, *settings)
     new.group.timeout_s = old.group.timeout_s
     return new
 
 
 def _connect(
     name: str,
+    origin: Origin,
     within_s: float,
     rank: int,
     global_ranks: list[int],
@@ -86,7 +119,9 @@ def _connect(
         group = connect(
             within_s,
             silence_s=silence_s,
+            job=origin.job,
             launch=name,
+            launch_id=origin.launch_id,
             ranks=[rank],
             size=size,
             can_reform=False,
@@ -99,21 +134,26 @@ def _connect(
     return Runner(group, group.members, global_ranks, timeout)
 
 
-def agree_on_launch(store: dist.Store, rank: int, names: list[int], timeout: timedelta) -> str:
+def agree_on_launch(
+    store: dist.Store, rank: int, names: list[int], timeout: timedelta
+) -> tuple[str, Origin]:
     """A new random name, the same on all ranks. Blocks until all have come, or `timeout` is over.
+
+    Ranks of several launchers, as torchft's replicas are, go in rank 0's job, under a new id.
 
     A store outlives torchrun's attempts and `destroy_process_group`, so any fixed key may be stale.
     Each rank therefore trusts only an answer to its own new token, and rank 0 goes on answering
     whatever tokens it finds until every rank has confirmed the name.
     """
+    own = Origin.own()
     if rank:
         token = secrets.token_hex(8)
         store.set(f"token/{rank}", token)
         store.wait([f"launch/{token}"], timeout)
         name = store.get(f"launch/{token}").decode()
-        store.set(f"{name}/confirmed/{rank}", "")
+        store.set(f"{name}/confirmed/{rank}", json.dumps(own))
         store.wait([f"{name}/whole"], timeout)
-        return name
+        return name, Origin(*json.loads(store.get(f"{name}/whole")))
 
     name, deadline_s = secrets.token_hex(8), time.monotonic() + timeout.total_seconds()
     absent, pause_s = list(range(1, len(names))), SHORTEST_POLL_S
@@ -131,5 +171,8 @@ def agree_on_launch(store: dist.Store, rank: int, names: list[int], timeout: tim
             pause_s = SHORTEST_POLL_S
         time.sleep(pause_s)
         pause_s = min(2 * pause_s, LONGEST_POLL_S)
-    store.set(f"{name}/whole", "")
-    return name
+    keys = [f"{name}/confirmed/{other}" for other in range(1, len(names))]
+    if keys and set(store.multi_get(keys)) != {json.dumps(own).encode()}:
+        own = Origin(own.job, name)
+    store.set(f"{name}/whole", json.dumps(own))
+    return name, own

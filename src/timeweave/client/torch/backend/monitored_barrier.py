@@ -13,6 +13,7 @@ import torch.distributed as dist
 from timeweave.client.torch.backend.runner import Runner
 from timeweave.client.torch.ordering.work import Work
 from timeweave.errors import CollectiveError
+from timeweave.model.cause import Cause
 
 SPARE = timedelta(
     seconds=30
@@ -36,7 +37,7 @@ def monitored_barrier(
             raise CollectiveError(
                 f"Rank {names[rank]} successfully reached monitoredBarrier, but received errors "
                 f"while waiting for send/recv from rank {names[0]}: {error}"
-            ) from error
+            ).with_fields(error) from error
         return
 
     work = start_barrier(timeout + SPARE)
@@ -55,5 +56,7 @@ def monitored_barrier(
             )
             runner.group.abort(reason)
             runner.excuse()
-            raise CollectiveError(reason)
+            late = tuple(map(int, absent))
+            hosts = (runner.group.hosts[runner.names.index(each)] for each in late)
+            raise CollectiveError(reason).with_fields(Cause("late", late, (*dict.fromkeys(hosts),)))
     work.wait()

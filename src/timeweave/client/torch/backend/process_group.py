@@ -24,7 +24,7 @@ from timeweave.client.group import Group
 from timeweave.client.torch.backend import shared, sparse, terms
 from timeweave.client.torch.backend.collectives import Collectives, Part, Row
 from timeweave.client.torch.backend.durations import Duration, as_timedelta
-from timeweave.client.torch.backend.launching import RELAUNCH_S, launch, relaunch, shrink
+from timeweave.client.torch.backend.launching import RELAUNCH_S, Origin, launch, relaunch, shrink
 from timeweave.client.torch.backend.monitored_barrier import monitored_barrier
 from timeweave.client.torch.backend.runner import Runner
 from timeweave.client.torch.backend.tensors import Op, Reduction, split_counts, view, views
@@ -78,7 +78,8 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         rank, size = rank_and_size or (runner.rank, runner.group.size)
         super().__init__(rank, size)
         self._rank, self._size, self._store = rank, size, store
-        self._runner, self._observers, self._handle = runner, Observers(), secrets.token_hex(8)
+        self._runner, self._observers = runner, Observers()
+        self._handle = f"{secrets.token_hex(8)}:{runner.group._identity.job}"
         # This declares the device. Only C++ can implement a `Backend`, so this object stands in.
         self._register_backend(torch.device("cpu"), self.CUSTOM, None)
 
@@ -397,7 +398,8 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         rank, names = handles.index(self._handle), list(range(len(handles)))
         # Nothing tells a process that is late from one that is lost, since any may be new.
         within = opts.timeout or min(old.timeout, timedelta(seconds=RELAUNCH_S))
-        new = relaunch(old, (opts.uuid, handles), rank, names, within)
+        token, _, job = handles[0].partition(":")  # the processes may be of several launchers
+        new = relaunch(old, (opts.uuid, handles), Origin(job, token), rank, names, within)
         new.log.name, new.log.description = old.log.name, old.log.description
         self._runner, self._rank, self._size = new, rank, len(names)
         return self.barrier()

@@ -16,6 +16,7 @@ sends to one rank with one tag. A group's lanes of messages share one thread.
 
 from __future__ import annotations
 
+import math
 import os
 import threading
 import time
@@ -39,7 +40,7 @@ from timeweave.client.torch.ordering.work import Obstacles, Work
 from timeweave.errors import InputError
 
 MAX_OPEN_PARTS = 48  # with those of one more call, fewer than a group takes before it blocks
-ENDING_S = 5.0  # for the rest of a broken group's calls to end, before it shows an error anyway
+ENDING_S = 5.0  # for the next of a broken group's calls to end, before it shows an error anyway
 
 Start = Callable[[], Sequence[Part]]
 Backlog = deque[tuple[Work, Start, Obstacles]]
@@ -85,6 +86,8 @@ def _enter(work: Work, rivals: Obstacles) -> None:
     storages.hold(work, work.operands.tensors)
     (order.unended_messages if work.doom else order.unended_collectives)[work] = None
     _unfinished.add(work)
+    if registry.excused and not rivals:
+        registry.drop_excused(work.operands.outs, _unfinished.numbers.__contains__)
     if _unseen.references and not rivals:  # else its outputs are not yet its own
         _copy_unseen(work)
 
@@ -130,6 +133,8 @@ def open_calls() -> dict[int, Work]:
 def wait_until_written(tensor: Tensor) -> None:
     """Before reading it outside any call. Raises CollectiveError if a call that writes it fails."""
     operands = Operands((), [tensor])
+    for result in operands.unawaited:  # which may be another backend's
+        result.trigger_wait()
     for each in _unfinished.near(operands):
         if each.operands.clashes(operands):
             each.wait()
@@ -213,14 +218,16 @@ class Order:
     def let_end(self, collectives: bool, messages: bool) -> None:
         """Rule 4, for the kinds of calls that have all failed or are about to."""
 
-        def have_ended() -> bool:
-            return not (collectives and self.unended_collectives) and not (
-                messages and self.unended_messages
+        def count() -> int:
+            return collectives * len(self.unended_collectives) + messages * len(
+                self.unended_messages
             )
 
         for work in self._open.copy() if collectives else ():
             work.attend()
-        self._last_ended.until(have_ended, ENDING_S)
+        left = math.inf
+        while left > (left := count()) > 0:  # a long queue takes a while, but keeps getting shorter
+            self._last_ended.until(lambda: not count(), ENDING_S)
 
     def excuse(self, any_thread: bool) -> None:
         """Rule 2."""
@@ -228,6 +235,7 @@ class Order:
         for work in _unfinished:
             is_told = work.runner.order is self and (any_thread or work.thread is thread)
             if is_told and work.has_ended:
+                registry.note_excused(work)
                 _unfinished.discard(work)
 
     def _in_the_way(self) -> Work | None:

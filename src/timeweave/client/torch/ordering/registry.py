@@ -7,6 +7,8 @@ It has every functional collective, and any call in `allow_inflight_collective_a
 2. Only `wait_tensor` says what is there. The backend uses it only on an unawaited functional
    result, and on the program's thread, as Gloo does. Its own calls are then not waited for: those
    that have not succeeded are put back, for the program.
+3. A failed call stays, so that its result raises. Once the program knows of the failure, a new call
+   that writes to the same storage takes it out, or that call's wait would raise the old error.
 """
 
 from __future__ import annotations
@@ -14,8 +16,9 @@ from __future__ import annotations
 import contextlib
 import threading
 import warnings
+import weakref
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from datetime import timedelta
 from functools import cache, partial
 from typing import Any, NamedTuple, Protocol
@@ -75,6 +78,7 @@ class _Carrier(Tensor):  # type: ignore[misc]
 
 _thread = _Thread()
 _entries: dict[Call, list[_Entry]] = {}  # of open calls
+excused = weakref.WeakValueDictionary[int, Call]()  # by the storages that they were to write
 _no_group = native.ProcessGroup(native.HashStore(), 0, 1)
 is_on = native._allow_inflight_collective_as_graph_input
 
@@ -87,17 +91,37 @@ def register(work: Call, tensors: Iterable[Tensor]) -> None:
 
 def makers(result: Any) -> list[Any]:
     """A functional result's calls that have yet to succeed. It waits for another backend's."""
-    tensor, outer, found = result.elem, _thread.look, list[Call]()
+    works = _look_at(result.elem)
+    result.completed = not works
+    return works
+
+
+def note_excused(work: Call) -> None:
+    """Rule 3."""
+    for tensor in _stored(work.operands.outs):
+        excused[torch._C._storage_id(tensor)] = work
+
+
+def drop_excused(outs: Iterable[Tensor], is_kept: Callable[[Any], bool]) -> None:
+    """Rule 3."""
+    for tensor in _stored(outs):
+        if excused.pop(torch._C._storage_id(tensor), None):
+            _look_at(tensor, is_kept)
+
+
+def _look_at(tensor: Tensor, is_kept: Callable[[Any], bool] = lambda _: True) -> list[Call]:
+    """Rule 2."""
+    outer, found = _thread.look, list[Call]()
     try:
         _thread.look = torch._C._storage_id(tensor), found
         with torch._C._DisableTorchDispatch():
             torch.ops._c10d_functional.wait_tensor(tensor)
     finally:
         _thread.look = outer
-        works = [work for work in dict.fromkeys(found) if not work.has_ended or work.error]
+        unfinished = (work for work in dict.fromkeys(found) if not work.has_ended or work.error)
+        works = list(filter(is_kept, unfinished))
         for work in works:
             _put(work, [tensor])
-    result.completed = not works
     return works
 
 
