@@ -42,20 +42,26 @@ class Images(Shards):
 
         But each rank has its own generators and buffers. So all ranks keep those, if small.
         """
-        super().start_copies()
-        if not (2 < self.group.size <= EVERYWHERE_RANKS and self._names_only_replicas):
-            return
-        group, shelf = self.group, self._shelves[-1]
-        own = shelf.own_at(self.state.number)
-        sizes_bytes = gather(group, np.array([len(own.data)]))[:, 0]
-        width = int(sizes_bytes.max())
-        if width * group.size <= EVERYWHERE_BYTES:
-            table = gather(group, np.pad(own.data, (0, width - len(own.data))))
-            for rank, size_bytes in enumerate(sizes_bytes.tolist()):
-                if not shelf._find(self.state.number, rank):
-                    (image := shelf._new_image()).open(size_bytes)[:] = table[rank, :size_bytes]
-                    image.label = own.label._replace(shard=rank, size_bytes=size_bytes)
-                    shelf.images.append(image)
+        if not self._copy_everywhere() or any(it.lags for it in self._shelves[:-1]):
+            super().start_copies()
+
+    def _copy_everywhere(self) -> bool:
+        """Whether every rank now has every rank's own section."""
+        group, shelf, number = self.group, self._shelves[-1], self.state.number
+        if not (2 < group.size <= EVERYWHERE_RANKS and self._names_only_replicas):
+            return False
+        self.keep()
+        own = shelf.own_at(number)
+        sizes_bytes = gather(group, np.array([len(own.data)]))[:, 0].tolist()
+        if max(sizes_bytes) * group.size > EVERYWHERE_BYTES:
+            return False
+        table = gather(group, np.pad(own.data, (0, max(sizes_bytes) - len(own.data))))
+        for rank, size_bytes in enumerate(sizes_bytes):
+            if not shelf._find(number, rank):
+                (image := shelf._new_image()).open(size_bytes)[:] = table[rank, :size_bytes]
+                image.label = own.label._replace(shard=rank, size_bytes=size_bytes)
+                shelf.images.append(image)
+        return True
 
     @property
     def _names_only_replicas(self) -> bool:

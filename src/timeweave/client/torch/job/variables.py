@@ -26,6 +26,7 @@ import numpy as np
 from torch import Tensor
 from torch.utils.data import DataLoader
 
+from timeweave.client.elastic.recovery import digest_of
 from timeweave.client.torch.job import reading, values
 from timeweave.client.torch.job.pickling import from_bytes, to_pieces
 from timeweave.client.torch.job.places import MISSING, Place, read_scopes, skipping_odd_objects
@@ -128,7 +129,8 @@ class Variables:
             with skipping_odd_objects():
                 if (value := place.slot.get(scopes)) is not MISSING or key not in self._first:
                     numbers: list[object] = []
-                    found[key] = Note(digest(_plain(value, numbers, 0)), bool(numbers))
+                    text = ascii(_plain(value, numbers, 0))
+                    found[key] = Note(digest_of(text.encode()), bool(numbers))
                     self._values[key] = value
                     is_new = found[key] != self._first.get(key, found[key])
                     if is_new and any(_is_reading(it, windows) for it in numbers):
@@ -189,7 +191,7 @@ def _is_reading(it: object, windows: list[tuple[float, float]]) -> bool:
 def _plain(it: Any, numbers: list[object], depth: int) -> Any:
     """What is compared of a value. That is None for any object. It collects the `numbers` in it."""
     if isinstance(it, str | bool):
-        return it
+        return str(it)
     if isinstance(it, Tensor | np.ndarray):
         numbers.append(it)
         return digest(it) if np.prod(it.shape) <= MOST_ELEMENTS else tuple(it.shape)
