@@ -111,6 +111,16 @@ def test_only_steps_that_ended_before_a_call_and_since_the_last_excuse_it():
     assert own.arrival() == Arrival(5_000_000, 0, 4_000_000, log[0].group, 2)
 
 
+def test_a_thousand_steps_of_another_group_excuse_a_rank_in_full():
+    log, members = new_log(), (Member("h", 1, (4,)),)
+    own, other = (Attendance(Roster(Membership("j", n, 0, members), "h"), log) for n in ("l", "l/a"))
+    for step in range(1100):
+        (where := own if step == 99 else other).called([0], step)
+        where.committed(step, step + 0.5)
+    own.called([0], 1100)
+    assert own.arrival().last_away_us == 500_000_000
+
+
 def test_a_link_that_the_schedule_knows_to_be_slow_is_blamed_through_a_late_rank():
     step = SlowStep("job", "", 1, "barrier", "v", 0, 1.0, 0.0, "h2", 2, 1.0, 0, "h2", 0, {})
     planned = replace(step, step=9, call="all-gather", planned_s=1.0, late_s=0, group="ranks 2-3")

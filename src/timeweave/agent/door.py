@@ -23,6 +23,7 @@ from timeweave.agent.presence import Reporter
 from timeweave.agent.relay import Relay
 from timeweave.agent.sockets import accept_forever
 from timeweave.agent.sounding import Questions, Soundings
+from timeweave.agent.turns import Turns
 from timeweave.errors import InputError, TimeweaveError, Unavailable
 from timeweave.model.membership import Membership
 from timeweave.protocol.agree.limits import RETIRE_WAIT_S
@@ -70,7 +71,7 @@ class Door:
         heirs = cache / f"clients-{state.key(f'clients of {host}').hex()[:16]}"
         self.grants = HeldGrants(line, host, self._end_revoked)
         self.relay = Relay(line, self._granted_token, self.grants.allows)
-        self.questions = Questions(self)
+        self.questions, self.turns = Questions(self), Turns()
         self._tasks: set[asyncio.Task[None]] = set()  # the loop keeps no task alive
         self.reporter = Reporter(host, line, heirs, self.connections)
         self._interrupted_s = -inf

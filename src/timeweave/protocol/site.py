@@ -85,6 +85,7 @@ class Site:
             needed.update(self.fabric_with(hosts).topology.wiring for hosts in self.groups_hosts())
         for wiring in self.fabrics.keys() - needed - {self.fabric.topology.wiring}:
             del self.fabrics[wiring]
+            self.loads += 1
 
     def post(self, way: Way | None, message: Struct) -> None:
         """Send a datagram. With no way to take, it is lost like any other."""

@@ -45,7 +45,7 @@ class WaySearch:
     def __init__(self, site: Site, host: str) -> None:
         self._site, self._host = site, host
         self._fabric: Fabric | None = None
-        self._moves = 0  # of that fabric's hosts, that its trips allow for
+        self._loads = self._moves = -1  # the site's and that fabric's, that its trips allow for
         self._bad: dict[int, float] = {}
         self._tries = 0  # unanswered
         self._scouted_s = inf  # since when a scout's way would be news
@@ -59,6 +59,12 @@ class WaySearch:
 
     @property
     def trip(self) -> Trip:
+        if self._loads != self._site.loads:
+            self._loads = self._site.loads
+            self._follow_fabric()
+        return self._trip
+
+    def _follow_fabric(self) -> None:
         fabric, known = self.fabric, self._fabric
         if fabric is not known:
             if known and known.topology.wiring != fabric.topology.wiring:
@@ -69,7 +75,6 @@ class WaySearch:
             self._moves, self._trip = len(fabric.moves), self._readdressed(self._trip)
             self._spare = self._spare and self._readdressed(self._spare)
             self._tried = {at_s: self._readdressed(trip) for at_s, trip in self._tried.items()}
-        return self._trip
 
     @property
     def spare(self) -> Trip:

@@ -8,12 +8,14 @@ from functools import partial
 from math import inf
 
 from timeweave.protocol.liveness import timing
+from timeweave.protocol.liveness.chores import Chores
 from timeweave.protocol.world import World
 
 
 class Clock:
     def __init__(self, world: World) -> None:
         self.now, self.after = world.now, world.after
+        self.chores = Chores(world.now)
         self.woke_s = -inf  # from its latest stall
         self.late_s = 0.0  # of the timer that ran last
         self.behind_s = -inf  # when one last was very late
@@ -25,8 +27,12 @@ class Clock:
 
         One that is always late does listen meanwhile, and `attentive` allows for a longer stall.
         """
-        each_s = (min(for_s, end_s - since_s) for end_s, for_s in self._hiccups if end_s > since_s)
-        return min(sum(each_s), most_s)
+        still_s = 0.0
+        for end_s, for_s in reversed(self._hiccups):
+            if end_s <= since_s or still_s >= most_s:
+                break
+            still_s += min(for_s, end_s - since_s)
+        return min(still_s, most_s)
 
     @property
     def attentive(self) -> bool:

@@ -9,6 +9,7 @@ Once that is spent it keeps that speed, so it ends well within the limits on slo
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
@@ -38,7 +39,9 @@ class _Account:
 class Precedence:
     def __init__(self, world: World, reroute: Callable[[], None]) -> None:
         self._world, self._reroute = world, reroute
-        self._open: dict[Sending, _Account | None] = {}  # a brief step is never held
+        self._open: dict[Sending, int] = {}  # with its priority
+        self._priorities: Counter[int] = Counter()  # of those
+        self._accounts: dict[Sending, _Account] = {}  # a brief step has none, and is never held
         self._seen_s: dict[tuple[int, int], float] = {}  # the last step, by job and priority
         self._alarm_s = inf
 
@@ -59,37 +62,40 @@ class Precedence:
         if sending.brief and sending.flow.is_outranked:  # as a longer step of its kind was
             sending.flow.is_outranked = False
             self._world.after(0, self._reroute)
-        self._open[sending] = None if sending.brief else self._account(sending.flow, planned_s, now)
+        self._open[sending] = party.priority
+        self._priorities[party.priority] += 1
+        if not sending.brief:
+            self._accounts[sending] = self._account(sending.flow, planned_s, now)
         if len(self._open) > 1 or not sending.brief:
             self.review()
 
     def _account(self, flow: Flow, planned_s: float, now: float) -> _Account:
         """An instalment goes on with the credit of the one before."""
         longest_s = max(tuning.OWED_S, tuning.OWED_RATIO * planned_s)
-        same = (replace(it) for other, it in self._open.items() if it and other.flow is flow)
+        same = (replace(it) for other, it in self._accounts.items() if other.flow is flow)
         return next(same, None) or _Account(1 / longest_s, now, now + longest_s)
 
     def remove(self, sending: Sending) -> None:
-        del self._open[sending]
+        self._priorities[priority := self._open.pop(sending)] -= 1
+        if not self._priorities[priority]:
+            del self._priorities[priority]
+        self._accounts.pop(sending, None)
         if self._open:
             self.review()
 
     def review(self) -> None:
         """Call it whenever a step's pace may have changed."""
-        is_mixed = len(self._open) > 1 and len({it.flow.party.priority for it in self._open}) > 1
-        if not (is_mixed or any(sending.may_be_held for sending in self._open)):
+        if len(self._priorities) < 2 and not any(it.may_be_held for it in self._accounts):
             return
         now = self._world.now()
-        next_s = min(self._hold(sending, now) for sending in self._open)
+        next_s = min((self._hold(sending, now) for sending in self._accounts), default=inf)
         if now + next_s < self._alarm_s:
             self._alarm_s = now + next_s
             self._world.after(next_s, partial(self._ring, self._alarm_s))
 
     def _hold(self, sending: Sending, now: float) -> float:
         """Returns for how long its new speed holds."""
-        account, party = self._open[sending], sending.flow.party
-        if not account:
-            return inf
+        account, party = self._accounts[sending], sending.flow.party
         if (progress := sending.run.progress()).position_s > 1 and progress.unsent:
             account.due_s = min(account.due_s, now + tuning.CREDIT_S)
         account.settle(sending.speed, now)

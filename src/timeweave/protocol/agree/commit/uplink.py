@@ -161,6 +161,8 @@ class Uplink:
     def _ask_in(self, wait_s: float) -> None:
         """Steps that keep coming must not put off a status that is owed an answer."""
         wait_s = max(wait_s, 2 * self.root.gap_s) if self.root else wait_s
+        if self.gap_s >= timing.HEARTBEAT_S:  # or else a short timeout needs the answers
+            wait_s = self._context.clock.chores.wait_s(wait_s)
         if not self._owed or self._context.now() + wait_s < self._retry.due_s:
             self._retry.set(wait_s)
 
@@ -175,10 +177,13 @@ class Uplink:
         if not (self._owed and self.answered) and not self._waiting():
             self._asked_s = inf
             return
+        chores = self._context.clock.chores
+        chores.count()
         root, round_trip_s = self.root, self.root.round_trip_s if self.root else 0.0
         wait_s = timing.URGENT_PING_WAIT_S + 2 * round_trip_s
         is_unanswered = self._asked_s < inf and not self._context.fabric.knows_routes
-        self.awaited |= is_unanswered or bool(self._context.may_copy and self._retry_s < self.gap_s)
+        is_early = self._retry_s < self.gap_s and not chores.wait_s(0)  # so it may be a loss
+        self.awaited |= is_unanswered or (is_early and self._context.may_copy)
         self._ask()
         if root and self._context.now() > max(self._asked_s, root.answered_s) + wait_s:
             root.doubt()

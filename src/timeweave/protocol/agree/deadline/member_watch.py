@@ -168,20 +168,27 @@ class Lookout:
             self._note_silent(roots.blamed)
         silence = self._root_silence(now)
         if self.called_s is not None and not attentive:
-            self._watch.set(limits.WATCH_S / 2)
+            self._watch.set(self.gap_s(limits.WATCH_S / 2))
         elif now > heard_s + context.tempo.warn_s:
-            self._watch.set(
-                context.watch_s if self.called_s is not None else context.tempo.heartbeat_s
-            )
+            is_open = self.called_s is not None
+            self._watch.set(self.gap_s(context.watch_s if is_open else context.tempo.heartbeat_s))
         elif self.called_s is not None:
             # A call may wait for hours for a late rank, which should cost little.
             calm = uplink.answered and not (self.step or trouble or self._is_hurried)
             idle = calm and now > self.called_s + timing.WARN_S
-            self._watch.set(max(context.tempo.heartbeat_s * idle, limits.WATCH_S))
+            self._watch.set(self.gap_s(max(context.tempo.heartbeat_s * idle, limits.WATCH_S)))
         self._pass_on_all_called()
         self._beat(now, most_telling([trouble, silence]))
         if attentive and (verdict := self._overdue(now, trouble, silence)):
             self._give_up(verdict)
+
+    def gap_s(self, usual_s: float) -> float:
+        """From a look to the next. Among many groups it is longer, until the deadline is near."""
+        context = self._context
+        context.clock.chores.count()
+        left_s = self.due_s(limits.ROOT_GIVES_UP_S) - limits.LONGEST_TELLING_S - context.now()
+        most_s = 0.0 if self._is_hurried else min(context.tempo.heartbeat_s, left_s)
+        return context.clock.chores.wait_s(usual_s, most_s)
 
     def _note_silent(self, hosts: tuple[str, ...]) -> None:
         """If most are, it is more likely the root that is cut off."""

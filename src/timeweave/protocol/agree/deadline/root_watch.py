@@ -81,11 +81,12 @@ class Watch:
     def trouble(self) -> Trouble | None:
         """For the heartbeats, which must tell of it even if this agent has only just woken."""
         context = self._context
+        if self._stopped or (not self._trouble and context.peers.calm):
+            return self._trouble
         fresh_s = timing.URGENT_PULSE_S if self._root.is_awaited else timing.STALL_S
-        stale = not self._stopped and context.now() > max(
-            self._assessed_s + fresh_s, self._rested_s
-        )
-        if stale and (self._trouble or not context.peers.calm):
+        fresh_s = context.clock.chores.wait_s(fresh_s, context.tempo.heartbeat_s)
+        if context.now() > max(self._assessed_s + fresh_s, self._rested_s):
+            context.clock.chores.count()
             self._assess(context.now())
         return self._trouble
 
@@ -161,18 +162,18 @@ class Watch:
         return until_s if deafness.is_fatal else max(until_s, near_s)
 
     def _look(self) -> None:
-        root, now = self._root, self._context.now()
+        root, now, gap_s = self._root, self._context.now(), self._own.lookout.gap_s
         trouble = self._assess(now)
         if (since_s := trouble.since_s if trouble else inf) > self._told_s + timing.WARN_S:
             self._told_s = since_s
             root.roll.reassure()
         if not self._context.clock.attentive:
-            self._timer.set(limits.WATCH_S / 2 if root.is_awaited else limits.WATCH_S)
+            self._timer.set(gap_s(limits.WATCH_S / 2 if root.is_awaited else limits.WATCH_S))
             if root.round.stage is Stage.CALLING and root.round.first_call_s is not None:
                 self._summon(now, root.round.first_call_s, is_urgent=True)
             return
         if root.is_awaited:
-            self._timer.set(self._context.watch_s if trouble else self._calm_gap_s(now))
+            self._timer.set(gap_s(self._context.watch_s if trouble else self._calm_gap_s(now)))
         elif trouble and now < trouble.since_s + limits.MEMBER_GIVES_UP_S:
             self._timer.set(self._context.tempo.heartbeat_s)  # a host may have many idle groups
         unwanted = not self._own.callers.ranks  # no client of its own would ever end it
