@@ -113,7 +113,9 @@ def test_only_steps_that_ended_before_a_call_and_since_the_last_excuse_it():
 
 def test_a_thousand_steps_of_another_group_excuse_a_rank_in_full():
     log, members = new_log(), (Member("h", 1, (4,)),)
-    own, other = (Attendance(Roster(Membership("j", n, 0, members), "h"), log) for n in ("l", "l/a"))
+    own, other = (
+        Attendance(Roster(Membership("j", n, 0, members), "h"), log) for n in ("l", "l/a")
+    )
     for step in range(1100):
         (where := own if step == 99 else other).called([0], step)
         where.committed(step, step + 0.5)

@@ -4,6 +4,7 @@ from functools import partial
 
 import pytest
 
+from tests.open_bugs import still_open
 from tests.simulation.default_timeout import (
     also_at_the_default,
     require_a_timely_error,
@@ -11,6 +12,7 @@ from tests.simulation.default_timeout import (
 )
 from tests.simulation.healing import LongCall
 from tests.simulation.job import require
+from tests.simulation.luck import with_any_luck
 from tests.simulation.test_deadlines import slow_down
 from tests.simulation.timed import FAULT_S, TimedJob
 
@@ -33,9 +35,38 @@ def test_a_long_step_outlasts_them_if_they_are_close_together():
     assert not pauses_twice(3, 0, apart_s=2).errors()
 
 
-def test_with_no_time_for_an_answer_between_them_they_fail_it_within_30_s_of_the_first():
-    job = pauses_twice(3, 0, apart_s=0.5)
+@with_any_luck
+def test_it_outlasts_them_if_they_are_half_a_second_apart():
+    require(not pauses_twice(3, 0, apart_s=0.5).errors(), "the call failed")
+
+
+@pytest.mark.parametrize(("first", "second"), [(3, 0), (0, 3), (3, 2), (2, 2), (0, 0)])
+def test_on_ways_with_no_queue_a_fifth_of_a_second_is_enough(first, second):
+    job = TimedJob().allow(60)
+    job.stall(first, FAULT_S, 14.9)
+    job.stall(second, FAULT_S + 15.1, 14.9)
+    assert not job.run(FAULT_S + 45)
+
+
+@still_open("no answer from the members gets through the root's full queue", "^the call failed")
+def test_so_is_half_a_second_after_a_pause_of_the_root_in_a_long_step():
+    require(not pauses_twice(0, 3, apart_s=0.5).errors(), "the call failed")
+
+
+def test_with_no_moment_between_them_they_fail_it_within_30_s_of_the_first():
+    job = pauses_twice(3, 0, apart_s=0)
     require_a_timely_error(job, job.began_s + 30.5)
+
+
+@still_open("the call's timer runs from the last proof that the rank was late", "^the call failed")
+@with_any_luck
+def test_pauses_may_last_27_s_while_a_rank_is_late():
+    for at_s in FAULT_S + 12.91, FAULT_S + 13.81:
+        job = TimedJob()
+        job.network.at(FAULT_S, partial(setattr, job.clients[4], "is_late", True))
+        job.stall(0, at_s, 14)
+        job.stall(1, at_s + 13, 13.9)
+        require(not job.run(at_s + 35), "the call failed")
 
 
 @pytest.mark.parametrize("at_s", [FAULT_S + 12.91, FAULT_S + 13.81])

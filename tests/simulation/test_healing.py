@@ -7,6 +7,7 @@ from functools import partial
 
 import pytest
 
+from tests.open_bugs import still_open
 from tests.simulation.crawling import run_crawling, slow_port
 from tests.simulation.default_timeout import (
     also_at_the_default,
@@ -15,6 +16,7 @@ from tests.simulation.default_timeout import (
 )
 from tests.simulation.healing import LongCall, crawl, run_healing
 from tests.simulation.job import Job, Version, ample_s, require
+from tests.simulation.luck import with_any_luck
 from tests.simulation.test_deadlines import cut_off, drop_large_packets, slow_down
 from tests.simulation.test_promises import finish, star, start
 from tests.simulation.timed import freeze_host
@@ -210,8 +212,7 @@ def test_nor_does_their_slow_pace_hide_a_host_that_frames_do_not_reach():
     assert network.now < 40
 
 
-def test_a_step_whose_agents_are_short_of_processor_time_fails_in_time():
-    job = LongCall(1)
+def short_of_processor_time(job: LongCall) -> LongCall:
     free_s = dict.fromkeys(job.hosts, 0.0)
 
     def push_slowly(host, push, handle, data):
@@ -222,7 +223,17 @@ def test_a_step_whose_agents_are_short_of_processor_time_fails_in_time():
 
     for host in job.hosts:
         host.pump.push = partial(push_slowly, host, host.pump.push)
+    return job
+
+
+def test_a_step_whose_agents_are_short_of_processor_time_fails_in_time():
+    job = short_of_processor_time(LongCall(1))
     require_a_timely_error(job, job.began_s + 30)
+
+
+@still_open("its answers wait behind its frames, which looks like a cut", "got no data through")
+def test_with_time_for_it_such_a_step_is_left_to_finish():
+    require(not (errors := short_of_processor_time(LongCall(1).allow(300)).errors()), str(errors))
 
 
 @also_at_the_default
@@ -243,6 +254,7 @@ def test_nor_do_two_pauses_in_a_call_of_two_steps():
 
 
 @also_at_the_default
+@with_any_luck
 def test_two_pauses_of_12_s_that_are_under_a_second_apart_cost_only_time():
     job = LongCall(4, seed=5, is_ample=True)
     job.pause(2, 3.36, 12)
@@ -250,14 +262,22 @@ def test_two_pauses_of_12_s_that_are_under_a_second_apart_cost_only_time():
     require(not job.errors(), "the call failed")
 
 
-@pytest.mark.parametrize("is_ample", [True, False])
-def test_a_pause_just_after_a_long_restart_costs_only_time_or_fails_a_call_in_time(is_ample):
-    """The moment between the two may be too short to show every host to be alive."""
+def pause_just_after_a_long_restart(is_ample: bool) -> LongCall:
     job = LongCall(4, seed=34, is_ample=is_ample)
     job.slow(4, 0, 8, 0.02)
     job.restart(0, job.began_s + 4, 7)
     job.network.run(job.began_s + 60, lambda: job.membership.generation)
     job.stall(1, job.network.now + 0.5, 12)
+    return job
+
+
+@with_any_luck
+def test_a_pause_just_after_a_long_restart_costs_only_time():
+    require(not pause_just_after_a_long_restart(is_ample=True).errors(), "the call failed")
+
+
+def test_at_the_default_it_may_fail_the_call_in_time():
+    job = pause_just_after_a_long_restart(is_ample=False)
     assert all(after_s < 4 + 30 for after_s, _ in job.errors())
     require_the_rule(job)
 

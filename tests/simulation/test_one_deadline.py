@@ -214,10 +214,25 @@ def test_so_do_shorter_ones_of_a_member_and_the_root(first, second):
     assert not errors_of_two_cuts(first, second, 10, 11)
 
 
-@still_open("the member takes both cuts for one silence of the root", "^the call failed")
 @pytest.mark.parametrize(("first", "second"), [(0, 2), (2, 0)])
 def test_two_short_cuts_that_overlap_cost_only_time_too(first, second):
     require(not errors_of_two_cuts(first, second, 11, 12), "the call failed")
+
+
+@pytest.mark.parametrize(("first", "second"), [(0, 2), (2, 0)])
+def test_two_cuts_may_last_26_seconds_in_all(first, second):
+    assert not errors_of_two_cuts(first, second, 11.5, 14.5)
+
+
+@pytest.mark.parametrize("back_s", [5, 12, 19])
+def test_a_members_own_cut_does_not_hide_that_the_root_is_lost(back_s):
+    job = TimedJob().allow(300)
+    job.network.at(FAULT_S, partial(freeze_host, job, 0))
+    job.network.at(FAULT_S, partial(cut_off, job, 2))
+    job.network.at(FAULT_S + back_s, partial(slow_down, job, 2, 1))
+    assert last_failure_s(job) < 30
+    assert all("h0" in client.failure for client in job.clients[1:])
+    assert all(job.clients[i].failed_s < FAULT_S + 24 for i in (1, 3, 4))
 
 
 def test_a_host_that_is_lost_while_the_root_is_cut_off_is_named_in_time():
@@ -244,6 +259,14 @@ def test_two_pauses_of_nearly_fifteen_seconds_each_fail_a_call_in_time():
     job.stall(3, FAULT_S, 14.9)
     job.stall(0, FAULT_S + 14.8, 14.9)
     require_a_timely_error(job, FAULT_S + 30.5)  # ranks call up to 0.5 s after a commit
+
+
+@still_open("until they end, they look like two hosts that are gone", "^the call failed")
+def test_two_pauses_of_nearly_fifteen_seconds_each():
+    job = TimedJob().allow(60)
+    job.stall(3, FAULT_S, 14.9)
+    job.stall(0, FAULT_S + 14.8, 14.9)
+    require(not job.run(FAULT_S + 60), "the call failed")
 
 
 @pytest.mark.parametrize("fault", ["stall", "cut"])
@@ -483,6 +506,40 @@ def test_a_pause_of_the_restarted_host_as_a_long_restart_ends_fails_a_call_in_ti
     job.network.run(100, lambda: job.membership.generation)
     job.stall(3, job.network.now, 14.5)
     require_a_timely_error(job, FAULT_S + 30.5)
+
+
+@still_open("it looks like a cut at the start", "^the call failed")
+def test_a_pause_of_the_restarted_host_as_a_long_restart_ends_costs_no_error():
+    job = TimedJob().allow(60)
+    job.restart(3, FAULT_S, 20)
+    job.contact_s = FAULT_S + 18
+    job.network.run(100, lambda: job.membership.generation)
+    job.stall(3, job.network.now, 14.5)
+    require(not job.run(FAULT_S + 80), "the call failed")
+
+
+def cut_in_a_restart_and_then_a_stall(after_s: float) -> None:
+    job = LongCall(6, is_ample=True)
+    job.restart(3, job.began_s, 20)
+    job.network.run(job.began_s + 10, lambda: job.clients[1].resume_by_s < inf)
+    cut_off(job, 3)
+    cut_s = job.network.now
+    job.contact_s = cut_s + 18
+    job.network.run(cut_s + 60, lambda: job.membership.generation)
+    job.stall(1, job.network.now + after_s, 60)
+    failed = job.run(cut_s + 80)
+    assert len(failed) == len(job.clients)
+    require(all(client.failed_s < cut_s + 30 for client in failed), "the error came late")
+
+
+@pytest.mark.parametrize("after_s", [1, 4])
+def test_a_cut_during_a_restart_is_timed_from_then_though_a_ranks_own_agent_stalls(after_s):
+    cut_in_a_restart_and_then_a_stall(after_s)
+
+
+@still_open("that rank cannot tell it from a pause after a healthy restart", "^the error came late")
+def test_so_it_is_if_that_agent_stalls_as_the_group_resumes():
+    cut_in_a_restart_and_then_a_stall(0)
 
 
 def test_a_rolling_restart_does_not_put_off_the_arrival_timeout():

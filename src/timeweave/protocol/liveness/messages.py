@@ -89,4 +89,10 @@ class Circuit(Datagram, tag=37):
     ports: tuple[int, int]  # by which it leaves and returns
 
 
-PeerMessage = Ping | Pong | Knock | Leaving | Dial | FullPacket | Circuit
+class Lap(Datagram, tag=48):
+    """The same, to learn whether it reaches any other."""
+
+    sent_s: float
+
+
+PeerMessage = Ping | Pong | Knock | Leaving | Dial | FullPacket | Circuit | Lap

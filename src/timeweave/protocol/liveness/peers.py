@@ -16,6 +16,7 @@ from statistics import median_low
 from timeweave.model.membership import SILENCE_S
 from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness import timing
+from timeweave.protocol.liveness.company import Company
 from timeweave.protocol.liveness.knocks import Knocks
 from timeweave.protocol.liveness.messages import (
     Agent,
@@ -25,6 +26,7 @@ from timeweave.protocol.liveness.messages import (
     FullPacket,
     Gone,
     Knock,
+    Lap,
     Leaving,
     PeerMessage,
     Ping,
@@ -394,7 +396,7 @@ class Peers:
         self._calm, self._calm_s = True, -inf
         self._read_s = -inf, 0.0  # when the latest message was read, and how long it had waited
         self.site, self.clock, self.me = site, clock, (site.host, site.incarnation)
-        self.knocks = Knocks(site, clock)
+        self.knocks, self.company = Knocks(site, clock), Company(site)
         self.unanswering: set[Peer] = set()
         self.on_circuit: Callable[[Circuit], None] = lambda _: None
         self._peers: dict[Agent, Peer] = {}
@@ -498,6 +500,8 @@ class Peers:
                 self.deaf_s = -inf
             case Circuit():
                 self.on_circuit(message)
+            case Lap():
+                self.company.on_return(message)
             case Leaving():
                 self._relay_left_s = arrived_s
                 for each in self._peers.values():

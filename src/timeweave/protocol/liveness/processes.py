@@ -132,7 +132,8 @@ class Processes:
         return next((_before(rank, each) for each in entered if each > (generation or 0)), rank)
 
     def _ask_all(self) -> None:
-        self._asked_s = now = self._now()
+        now = self._now()
+        has_stalled, self._asked_s = now > self._asked_s + timing.DOUBT_S, now
         alive_s, before, tempo = self._alive_s, self._doubts, self._tempos.briskest
         for rank, holders in self._holders.items():
             alive_s[rank] = max(alive_s[rank], now - next(reversed(holders)).silent_s())
@@ -143,6 +144,7 @@ class Processes:
             if timing.DOUBT_S < now - at_s < timing.LEFT_S
         }
         if alive_s:
-            self._poll.set(min(timing.URGENT_PULSE_S if frozen else inf, tempo.pulse_s))
+            urgent_s = timing.WAKING_PULSE_S if has_stalled else timing.URGENT_PULSE_S
+            self._poll.set(min(urgent_s if frozen else inf, tempo.pulse_s))
         if any(rank in alive_s and rank not in frozen for rank in before):
             self.on_revived()

@@ -4,6 +4,7 @@ WARN_S = 3.0  # a silence or other trouble that has lasted this long is passed o
 HEARTBEAT_S = 1.0  # a busy rank must hear of a dead root before a reform's grace runs out
 HEARTBEATS = 8  # in a limit on silence, at the least: it must leave time to find another way
 PULSE_S, URGENT_PULSE_S = 1.0, 0.1  # between looks at the clients' processes; with one in doubt
+WAKING_PULSE_S = 0.01  # the first time, if the doubt may only be this agent's own stall
 DOUBT_S = 2.0  # after a rank's last proof of life, from which heartbeats name it
 LEFT_S = 30.0  # and until which they do, if no process holds it
 PING_WAIT_S = 0.5  # for an answer, before another way is tried

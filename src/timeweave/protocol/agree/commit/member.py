@@ -346,7 +346,7 @@ class Member:
                 self._go_ahead(orders.busiest_s)
             elif orders.audit:
                 self._audit()
-            if orders.answers:
+            if orders.sent_s > float("-inf"):
                 self.lookout.note_answer(orders)
             if orders.wants_load and self.step:
                 self._uplink.post(self._status(with_load=True))

@@ -242,9 +242,14 @@ class Roll:
             proofs.append((max(heard_s, peer.left_s(), self._entered_s[i]) - doubt_s, i))
         self._oldest_proofs = nsmallest(2, proofs)
 
-    def alive_s(self, asker: int) -> float:
+    def alive_s(self, asker: int | None) -> float:
         """When all ranks and all other hosts were last known to be alive."""
         return next(at_s for at_s, position in self._oldest_proofs if position != asker)
+
+    def paused(self, now: float) -> list[int]:
+        """The hosts that may be, unless there are so many that they are more likely cut off."""
+        found = [i for i, peer in self._peers.items() if now > peer.arrived_s + timing.WARN_S]
+        return found if len(found) < limits.MANY_SILENT else []
 
     @property
     def telling_s(self) -> float:

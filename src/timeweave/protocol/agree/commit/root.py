@@ -536,15 +536,19 @@ class Root:
             self._tell(positions, reminder=reminder)
 
     def _tell(
-        self, positions: Iterable[int], answers: int = 0, reminder: Reminder = Reminder.NONE
+        self,
+        positions: Iterable[int],
+        answers: int = 0,
+        reminder: Reminder = Reminder.NONE,
+        with_proofs: bool = False,
     ) -> None:
         orders, table = self.orders(answers), None if self._verdict else self.versions.table
         orders.reminder, positions = reminder, list(positions)
-        if answers:
+        if answers or with_proofs:
             now = orders.sent_s = self._now()
-            orders.wants_load = self.round.wants_load(positions[0], now)
+            orders.wants_load = bool(answers) and self.round.wants_load(positions[0], now)
             orders.ready_s = now - self._lateness.proven_s
-            orders.quiet_s = now - self.roll.alive_s(positions[0])
+            orders.quiet_s = now - self.roll.alive_s(None if positions[1:] else positions[0])
         self.roll.send(positions, orders, table)
         if 0 in positions:
             orders.table = table
@@ -610,6 +614,9 @@ class Root:
             self._start_after_planning()
             self._follow()
         return lent
+
+    def share_proofs(self, positions: Iterable[int]) -> None:
+        self._tell(positions, with_proofs=True)
 
     def on_look(self) -> None:
         if self.round.shared and not self.round.votes[0].can_reform:

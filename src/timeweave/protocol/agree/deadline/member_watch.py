@@ -100,9 +100,11 @@ class Lookout:
     def note_answer(self, orders: Orders) -> None:
         """It may have waited in a queue, so its times count from when it can first have left."""
         left_s, root = self._uplink.questions.get(orders.answers, -inf), self._uplink.root
-        left_s = max(left_s, root.left_s(orders.sent_s)) if root else left_s
+        left_s = max(left_s, root.left_s(orders.sent_s)) if root else orders.sent_s
         self._lateness.proven_s = max(self._lateness.proven_s, left_s - orders.ready_s)
         self._proven_s = max(self._proven_s, left_s - orders.quiet_s)
+        if self.called_s is not None and self._proven_s > self._alive_s + timing.WARN_S:
+            self._watch.set(0)  # so that the clients hear before this agent can stall
         self._move_dates()
 
     def _move_dates(self) -> None:
@@ -166,7 +168,8 @@ class Lookout:
         trouble = most_telling([self.trouble, roots := self._root_trouble()])
         if roots and roots.cause.kind == "silent":
             self._note_silent(roots.blamed)
-        silence = self._root_silence(now)
+        if silence := self._root_silence(now):
+            context.peers.company.look(self._roster.hosts, self._roster.hosts[0])
         if self.called_s is not None and not attentive:
             self._watch.set(self.gap_s(limits.WATCH_S / 2))
         elif now > heard_s + context.tempo.warn_s:
@@ -200,6 +203,10 @@ class Lookout:
         if not (clients := self._callers.waiting):
             return
         since_s = trouble.earliest_s if trouble and trouble.is_fatal else self._uplink.heard_s
+        context = self._context
+        if self._alive_s == context.carried.alive_s and now > context.formed_s + limits.RESUMING_S:
+            # A restarted host is still unheard, which the clients must know if this agent stalls.
+            since_s = min(since_s, self._alive_s)
         verdict = verdict_of(trouble) if trouble else None
         if not verdict and self.step and (links := self._exchange.slow_links()):
             verdict = Verdict(name_slow_links(links), cause=SLOW)
@@ -215,6 +222,7 @@ class Lookout:
             return None
         reason, blamed = f"{self._roster.name(0)} fell silent", (self._roster.hosts[0],)
         limit_s = _for_a_root_s(root.patience_s(self._context.silence_s, heard_s))
+        limit_s += self._context.peers.company.cut_off_s(heard_s)
         limit_s = max(limit_s, root.excused_s - heard_s)
         return Trouble(heard_s, limit_s, reason, blamed, root.lag_s, SILENT)
 

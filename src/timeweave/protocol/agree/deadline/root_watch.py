@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from math import inf
 from typing import Protocol
 
@@ -43,6 +43,9 @@ class Watched(Protocol):
     def borrow(self) -> bool:
         """Start the step on another's version, if there is one."""
 
+    def share_proofs(self, positions: Iterable[int]) -> None:
+        """Send what an answer would have, unasked."""
+
     def on_look(self) -> None: ...
 
 
@@ -59,6 +62,8 @@ class Watch:
         self._lost_s = -inf  # when a host or a rank last seemed lost
         self._paused_s = -inf  # and when one surely stood still
         self._rested_s = -inf  # from its last look at all members, which in a wide group is long
+        self._proven_s = -inf  # the alive date at its last look
+        self._posted_s = -inf  # when it last sent proofs to the hosts that may be paused
         self._stopped = False
 
     def look_now(self) -> None:
@@ -120,7 +125,7 @@ class Watch:
         )
         if self._loss:
             self._lost_s = now
-        if self._trouble:
+        if self._trouble and self._trouble.is_fatal:
             self._told_s = min(self._told_s, self._trouble.since_s)
         return self._trouble
 
@@ -164,9 +169,12 @@ class Watch:
     def _look(self) -> None:
         root, now, gap_s = self._root, self._context.now(), self._own.lookout.gap_s
         trouble = self._assess(now)
-        if (since_s := trouble.since_s if trouble else inf) > self._told_s + timing.WARN_S:
+        since_s = trouble.since_s if trouble and trouble.is_fatal else inf
+        if since_s > self._told_s + timing.WARN_S:
             self._told_s = since_s
             root.roll.reassure()
+        if root.round.first_call_s is not None:
+            self._share_proofs(now, root.round.first_call_s)
         if not self._context.clock.attentive:
             self._timer.set(gap_s(limits.WATCH_S / 2 if root.is_awaited else limits.WATCH_S))
             if root.round.stage is Stage.CALLING and root.round.first_call_s is not None:
@@ -183,6 +191,22 @@ class Watch:
             self._check_stage(now, root.round.first_call_s)
         if not self._stopped:
             root.on_look()
+
+    def _share_proofs(self, now: float, first_call_s: float) -> None:
+        """One pause may follow another before a member could ask again.
+
+        So the end of a pause is told to all at once. A host that is paused is sent proofs of the
+        others' lives meanwhile, which it finds as soon as it wakes.
+        """
+        root, context = self._root, self._context
+        before_s = max(self._proven_s, min(first_call_s, context.carried.alive_s))
+        self._proven_s = root.roll.alive_s(None)
+        if self._proven_s > before_s + timing.WARN_S:
+            root.share_proofs(range(len(context.roster.hosts)))
+        elif self._loss and now > self._posted_s + timing.LONGEST_RETRY_S:
+            self._posted_s = now
+            for position in root.roll.paused(now):
+                root.share_proofs([position])
 
     def _calm_gap_s(self, now: float) -> float:
         """A call may wait for hours for a late rank, which should cost little."""
