@@ -194,3 +194,10 @@ def test_the_verifier_refuses_any_other_slice(collective, me):
         verify_tree(part, parents, me, fabric)
     with pytest.raises(InvalidSchedule, match="no tree"):
         verify_tree(make(), np.where(np.arange(12) == 3, 4, parents), me, fabric)
+
+
+def test_the_limit_on_a_trees_calls_holds_for_their_size_and_not_the_planned_one(monkeypatch):
+    job = start("all-gather", 1, lambda _: 129)  # blocks of 516 bytes are planned as 1,024
+    monkeypatch.setattr(limits, "SHORT_BYTES", 516 * job.size)
+    assert not any(finish(job))
+    assert is_tree(job.steps[0].version)

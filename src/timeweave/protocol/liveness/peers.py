@@ -94,6 +94,7 @@ class Peer:
         self._pinging = self._doubted = False
         self._doubted_s = self._trusted_s = -inf  # when the latest doubt began, and ended
         self._warned: set[Tempo] = set()  # whose watchers have been told of the present silence
+        self._back_s = -inf  # from the latest such silence
         self._wait_s = inf  # for the latest ping's answer
         self._ping, self._has_listened = Timer(peers.clock, self._on_ping_timer), False
         self._reassurance, self._reassured_s = Timer(peers.clock, self._send_reassurance), -inf
@@ -186,6 +187,11 @@ class Peer:
     def _is_behind(self) -> bool:
         """Whether it is a root whose answers keep coming, but late."""
         return bool(self._behind_s) and self._now() < self.arrived_s + 2 * self._crowd_gap_s
+
+    def has_answered_since(self, since_s: float) -> bool:
+        """All the time, so that the way to it has worked in both directions."""
+        is_heard = self._now() < self.heard_s + timing.WARN_S and not self._warned
+        return is_heard and max(self._made_s, self._back_s) < since_s
 
     def beware(self) -> None:
         """A message to or from it has been lost."""
@@ -306,6 +312,7 @@ class Peer:
             self.heard_s, self.lag_s = fresh_s, max(fresh_s - left_s, 0.0)
         back = {tempo for tempo in self._warned if self.heard_s > self._now() - tempo.warn_s}
         self._warned -= back
+        self._back_s = self._now() if back else self._back_s
         for watcher, tempo in list(self.watchers.items()) if back or found else ():
             if found or tempo in back:
                 watcher.on_back()
@@ -423,6 +430,10 @@ class Peers:
     @property
     def hosts(self) -> list[str]:
         return [host for host, _ in self._peers]
+
+    def has_reached_any_since(self, since_s: float) -> bool:
+        is_awake = self.clock.woke_s < since_s
+        return is_awake and any(peer.has_answered_since(since_s) for peer in self._peers.values())
 
     @property
     def unread_s(self) -> float:

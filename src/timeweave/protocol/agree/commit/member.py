@@ -335,7 +335,7 @@ class Member:
             self._uplink.tell()  # this host has returned, and may never call again
         if orders.verdict:
             if orders.final or not self._vote:
-                self.end(orders.verdict, orders.certain)
+                self.end(self.lookout.set_right(orders.verdict), orders.certain)
             return
         if self.state is PLANNING:
             self._begin()

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Callable, Container, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator, Set
 from heapq import nsmallest
 from math import inf
 from statistics import median_low
@@ -245,6 +245,11 @@ class Roll:
     def alive_s(self, asker: int | None) -> float:
         """When all ranks and all other hosts were last known to be alive."""
         return next(at_s for at_s, position in self._oldest_proofs if position != asker)
+
+    def has_heard(self, hosts: Set[str], since_s: float) -> bool:
+        """Whether these are all members that have answered throughout, with all of their ranks."""
+        peers = (peer for peer in self._peers.values() if peer.has_answered_since(since_s))
+        return hosts <= {peer.agent[0] for peer in peers if not peer.ranks}
 
     def paused(self, now: float) -> list[int]:
         """The hosts that may be, unless there are so many that they are more likely cut off."""

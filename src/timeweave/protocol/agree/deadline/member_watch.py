@@ -5,6 +5,8 @@ from __future__ import annotations
 from collections.abc import Callable
 from math import inf
 
+from msgspec.structs import replace
+
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.commit.callers import Callers
 from timeweave.protocol.agree.commit.uplink import Uplink
@@ -192,6 +194,17 @@ class Lookout:
         left_s = self.due_s(limits.ROOT_GIVES_UP_S) - limits.LONGEST_TELLING_S - context.now()
         most_s = 0.0 if self._is_hurried else min(context.tempo.heartbeat_s, left_s)
         return context.clock.chores.wait_s(usual_s, most_s)
+
+    def set_right(self, verdict: Verdict) -> Verdict:
+        """A root that cannot hear this host, while others can, is itself at fault."""
+        roster, now, heard_s = self._roster, self._context.now(), self._uplink.heard_s
+        is_blamed = verdict.cause == SILENT and verdict.blamed == (roster.hosts[roster.me],)
+        if not (is_blamed and len(roster.hosts) == 2 and self._root_silence(now)):
+            return verdict  # in a larger group, the root can tell that by itself
+        if not self._context.peers.has_reached_any_since(heard_s):
+            return verdict
+        reason = f"{roster.name(0)} does not hear {roster.name(roster.me)}, though other hosts do"
+        return replace(verdict, reason=reason, blamed=(roster.hosts[0],))
 
     def _note_silent(self, hosts: tuple[str, ...]) -> None:
         """If most are, it is more likely the root that is cut off."""

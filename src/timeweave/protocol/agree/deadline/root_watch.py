@@ -96,8 +96,12 @@ class Watch:
         return self._trouble
 
     def set_right(self, fault: Verdict, source: int) -> Verdict:
-        """A member that takes the root for silent, while the others hear it, is itself at fault."""
+        """A member that takes a host for silent, while the others hear it, is itself at fault."""
         roster, now = self._context.roster, self._context.now()
+        named, loss = {*fault.cause.hosts} - {roster.hosts[source]}, self._loss
+        is_deaf = fault.cause.kind == "silent" and loss and loss.blamed == (roster.hosts[source],)
+        if loss and is_deaf and named and self._root.roll.has_heard(named, loss.since_s):
+            return verdict_of(loss)  # and not what it passes on from another group
         if not source or fault.cause.kind != "silent" or fault.blamed != (roster.hosts[0],):
             return fault
         blamed = (roster.hosts[source],)

@@ -220,8 +220,8 @@ class Versions:
         roster, fabric = self._roster, self._fabric
         if not (self.is_wide and fabric and tree.is_switched(roster, fabric)):
             return {}
-        most = min(
-            max(limits.SHORT_BYTES, limits.TREE_BYTES_A_RANK * roster.size),
+        most = min(  # rounded up, as the sizes of the kinds of call are
+            plan_size(max(limits.SHORT_BYTES, limits.TREE_BYTES_A_RANK * roster.size), roster.size),
             min(self._plan_s, limits.LONGEST_TREE_S) / tree.seconds_a_byte(roster, fabric),
         )
         return {
