@@ -59,6 +59,7 @@ class Watch:
         self._loss: Trouble | None = None
         self._deafness: Trouble | None = None
         self._assessed_s, self._told_s = -inf, inf  # the second is the oldest date not yet denied
+        self._told_fatal = False  # some trouble since that date could have ended the call
         self._lost_s = -inf  # when a host or a rank last seemed lost
         self._paused_s = -inf  # and when one surely stood still
         self._rested_s = -inf  # from its last look at all members, which in a wide group is long
@@ -129,8 +130,9 @@ class Watch:
         )
         if self._loss:
             self._lost_s = now
-        if self._trouble and self._trouble.is_fatal:
+        if self._trouble:
             self._told_s = min(self._told_s, self._trouble.since_s)
+            self._told_fatal |= self._trouble.is_fatal
         return self._trouble
 
     def _overdue(self, now: float) -> Verdict | None:
@@ -173,9 +175,10 @@ class Watch:
     def _look(self) -> None:
         root, now, gap_s = self._root, self._context.now(), self._own.lookout.gap_s
         trouble = self._assess(now)
-        since_s = trouble.since_s if trouble and trouble.is_fatal else inf
-        if since_s > self._told_s + timing.WARN_S:
-            self._told_s = since_s
+        since_s, is_fatal = (trouble.since_s, trouble.is_fatal) if trouble else (inf, False)
+        # Frames to a host that has just woken are still unanswered, but that ends no call.
+        if since_s > self._told_s + timing.WARN_S or (self._told_fatal and not is_fatal):
+            self._told_s, self._told_fatal = since_s, is_fatal
             root.roll.reassure()
         if root.round.first_call_s is not None:
             self._share_proofs(now, root.round.first_call_s)
