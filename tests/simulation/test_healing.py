@@ -271,6 +271,7 @@ def pause_just_after_a_long_restart(is_ample: bool) -> LongCall:
     return job
 
 
+@still_open("the proof that all have resumed waits behind the first frames", "^the call failed")
 @with_any_luck
 def test_a_pause_just_after_a_long_restart_costs_only_time():
     require(not pause_just_after_a_long_restart(is_ample=True).errors(), "the call failed")

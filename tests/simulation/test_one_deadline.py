@@ -508,7 +508,6 @@ def test_a_pause_of_the_restarted_host_as_a_long_restart_ends_fails_a_call_in_ti
     require_a_timely_error(job, FAULT_S + 30.5)
 
 
-@still_open("it looks like a cut at the start", "^the call failed")
 def test_a_pause_of_the_restarted_host_as_a_long_restart_ends_costs_no_error():
     job = TimedJob().allow(60)
     job.restart(3, FAULT_S, 20)

@@ -105,7 +105,7 @@ class Lookout:
         left_s = max(left_s, root.left_s(orders.sent_s)) if root else orders.sent_s
         self._lateness.proven_s = max(self._lateness.proven_s, left_s - orders.ready_s)
         self._proven_s = max(self._proven_s, left_s - orders.quiet_s)
-        if self.called_s is not None and self._proven_s > self._alive_s + timing.WARN_S:
+        if self.called_s is not None and self._proven_s > self._alive_s + limits.STALE_PROOF_S:
             self._watch.set(0)  # so that the clients hear before this agent can stall
         self._move_dates()
 
@@ -338,7 +338,8 @@ class Lookout:
         blamed = deaf[0] if len(deaf) == 1 and not self.cuts.is_own_fault else roster.me
         hosts = (roster.hosts[blamed],)
         if cut_s:
-            return Trouble(
-                now - min(max(cut_s.values()), moved_s), limits.DEAF_S, reason, hosts, cause=CUT
-            )
+            since_s = now - min(max(cut_s.values()), moved_s)
+            # While it stood still itself it repeated no frame, so that time shows no cut.
+            since_s += self._context.clock.stood_still_s(since_s, limits.LONGER_THAN_A_PAUSE_S)
+            return Trouble(since_s, limits.DEAF_S, reason, hosts, cause=CUT)
         return Trouble(now - longest_s, inf, reason, hosts)  # its connection may yet have its turn

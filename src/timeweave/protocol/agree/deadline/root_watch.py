@@ -208,9 +208,9 @@ class Watch:
         root, context = self._root, self._context
         before_s = max(self._proven_s, min(first_call_s, context.carried.alive_s))
         self._proven_s = root.roll.alive_s(None)
-        if self._proven_s > before_s + timing.WARN_S:
+        if self._proven_s > before_s + limits.STALE_PROOF_S:
             root.share_proofs(range(len(context.roster.hosts)))
-        elif self._loss and now > self._posted_s + timing.LONGEST_RETRY_S:
+        elif now > max(before_s + limits.STALE_PROOF_S, self._posted_s + timing.LONGEST_RETRY_S):
             self._posted_s = now
             for position in root.roll.paused(now):
                 root.share_proofs([position])
