@@ -5,9 +5,9 @@ Within 25 s every rank raised "too slow", and blamed a healthy host.
 
 **Cause.** The restored topology made each agent load the cluster at once. One that did so before its peer had registered again forgot that peer's address, and nothing loaded it again.
 
-**Fix, in part.** An agent keeps the last address that it had for a host which the controllers do not list, unless they list that address for another. It still asks them before a new group forms.
+**Fix.** An agent keeps the last address that it had for a host which the controllers do not list, unless they list that address for another. It still asks them before a new group forms.
 
 **Test.** `test_an_agent_that_a_restored_store_lacks_keeps_its_address_until_another_has_it`. On real processes the job then kept stepping after four kinds of restore, one of them of empty disks.
 
-**Left.** If the backup lists the member at an earlier address or port, its peers can take that, and call it dead. Incarnations are random, so the list looks like one after another restart.
-Loading the cluster again while it disagrees with a running group was not tried. `test_so_does_one_that_it_lists_at_an_earlier_address` is expected to fail.
+**Mended in 0.8.0.** If the backup listed the member at an earlier address or port, its peers took that, and called it dead. An agent now remembers the incarnations that it has seen replaced,
+and believes one of those only if the leader has heard from it. `test_so_does_one_that_it_lists_at_an_earlier_address` shows that.
