@@ -12,10 +12,11 @@ So some restores that the operator means must be refused, or some old ones accep
 | Compare the restore's time with the others' last write | Clocks may differ by a day. The store would need a time in every commit |
 | The leader records each controller that has been absent for a minute | It needs commits from below the catalog, and misses a rolled-back disk |
 | Drop a doubtful backup and go on | A restore that the operator meant would be ignored in silence |
-| **A founding records whom it left out, and a pending copy expires after an hour** | Chosen. The first is exact for `recover`. The second needs only one machine's clock, and bounds every other case |
+| A founding records whom it left out | Built in 4b0c9f8b, and removed. A second model tester put an empty machine in the absent one's place, so that nobody was left out, and the old disk undid a job when it returned |
+| **The restored disk must know the era that most others are in, and its copy expires after an hour** | Chosen. All are stopped for a restore, so they go on only in a new era, however that comes about. The hour needs only one machine's clock, and bounds the case below |
 
 A doubtful backup stops a start of all, with both remedies in the message. Beside running controllers it is set aside, since nobody can then have meant it.
 
-**Cost.** An operator who restores and starts over an hour later must restore again. So must one who restores on the very controller that `recover` left out. Neither applies if no other disk has data.
+**Cost.** An operator who restores and starts over an hour later must restore again. So must one who restores on an empty or outdated disk beside a sound majority. Neither applies if no other disk has data.
 
 **What is left.** The operator restores while the others are running but out of reach, against step 1, and all restart within the hour. The backup is then put in force, as was asked.

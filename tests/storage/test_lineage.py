@@ -1,6 +1,7 @@
 """Which of several disks is in force, whatever a minority of them holds."""
 
 import random
+from itertools import product
 
 import pytest
 from msgspec.structs import replace
@@ -70,10 +71,20 @@ def test_a_founder_that_the_others_gave_up_is_no_rival_of_theirs():
     assert not with_abandoned(alone, [alone, *others])
 
 
-def pending(backup, checksum=b"backup"):
-    """As `timeweave restore` leaves it."""
+def pending(backup, checksum=b"backup", over=FRIDAY):
+    """As `timeweave restore` leaves it, on a disk that held `over`."""
     position = Position(backup.position.continued("ours", True), backup.position.revision + 1)
-    return Copy(position, pending=checksum, overruled=backup.overruled)
+    return Copy(
+        position, pending=checksum, overruled=backup.overruled, replaced=over.position.token
+    )
+
+
+def refuses(disks):
+    try:
+        choice(*disks)
+    except Unavailable as error:
+        return "have gone on without that disk" in str(error)
+    return False
 
 
 def founded(*disks):
@@ -86,7 +97,7 @@ def founded(*disks):
 
 @pytest.mark.parametrize("other", [FRIDAY, later(MONDAY, 99), EMPTY, replace(EMPTY, damaged=True)])
 def test_a_restored_backup_outranks_every_other_disk_then_and_later(other):
-    backup = pending(MONDAY)
+    backup = pending(MONDAY, over=other)
     assert choice(other, backup, other) == 1
     restored = founded(other, backup, other)
     if not other.damaged:
@@ -96,7 +107,7 @@ def test_a_restored_backup_outranks_every_other_disk_then_and_later(other):
 def test_it_does_so_only_once_so_its_disk_may_come_back_as_an_old_one():
     restored = founded(backup := pending(MONDAY), FRIDAY, FRIDAY)
     assert choice(backup, restored, later(restored, 99)) == 2
-    again = founded(restored, restored, pending(MONDAY))
+    again = founded(restored, restored, pending(MONDAY, over=restored))
     assert choice(backup, backup, again) == 2
 
 
@@ -113,13 +124,12 @@ def test_two_controllers_may_be_given_the_same_backup_but_not_two():
 
 
 def test_a_backup_on_a_disk_that_the_others_went_on_without_is_not_put_in_force_by_itself():
-    backup, since = pending(MONDAY), replace(after(FRIDAY, 40), left_out=(2,))
-    for other in since, FRIDAY, EMPTY:
+    backup, since = pending(MONDAY), after(FRIDAY, 40)
+    for old, other in product([backup, pending(MONDAY, over=EMPTY)], [since, after(since, 50)]):
         with pytest.raises(Unavailable, match=r"controller 2, but the others have gone on"):
-            choice(since, other, backup)
-    assert choice(since, pending(RESTORED, b"another"), backup) == 1
-    assert choice(since, since, replace(backup, replaced=since.position.token)) == 2  # it rejoined
-    assert choice(since, after(since, 50), backup) == 2  # a later era has seen that disk
+            choice(since, other, old)
+    assert choice(since, since, pending(MONDAY, over=since)) == 2
+    assert choice(since, since, since, pending(RESTORED, b"another", since), backup) == 3
 
 
 def test_nor_is_one_that_has_waited_for_long_unless_no_data_is_at_stake():
@@ -143,7 +153,7 @@ def test_another_clusters_restore_overrules_nothing_here():
 
 def test_most_disks_outvote_one_of_an_earlier_restore():
     first = founded(pending(MONDAY), FRIDAY, FRIDAY)
-    second = founded(pending(MONDAY), first, first)
+    second = founded(pending(MONDAY, over=first), first, first)
     assert (choice(first, second, second), choice(first, first, second)) == (1, 2)
     assert choice(first, *[founded(pending(MONDAY), EMPTY, EMPTY)] * 2) == 1
 
@@ -183,8 +193,14 @@ def test_no_minority_of_disks_from_any_past_undoes_or_repeats_a_restore(seed, co
         for index in rng.sample(range(count), count // 2):
             disks[index] = rng.choice([EMPTY, *past])
         if rng.random() < 0.2:
-            wanted = disks[rng.randrange(count)] = pending(rng.choice(past))
-            past.append(wanted)
+            index, backup = rng.randrange(count), rng.choice(past)
+            past.append(pending(backup, over=disks[index]))
+            disks[index] = past[-1]
+            if refuses(disks):  # only for a bad disk, and the operator then takes a good one
+                assert past[-1].replaced != wanted.position.token
+                index = disks.index(wanted)
+                past.append(pending(backup, over=wanted))
+            wanted = disks[index] = past[-1]
         assert disks[choice(*disks)].position == wanted.position
         disks = [founded(*disks)] * count
         past.append(disks[0])

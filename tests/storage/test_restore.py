@@ -283,7 +283,7 @@ def test_a_restore_on_a_controller_that_was_left_out_undoes_nothing_later(runnin
 
     running.kill(0, 1)
     running.start(*running.all)
-    eventually(lambda: "have gone on without it" in running.call(0, "status")["detail"])
+    eventually(lambda: "have gone on without that disk" in running.call(0, "status")["detail"])
     running.kill(2)
     assert recover(running, 2).returncode == 0
     running.start(2)  # beside running controllers, it is one more old disk

@@ -10,7 +10,7 @@ once: the store that is founded from it lists every era that any disk had as *ov
 The other disks know nothing of a pending copy until then, so they cannot tell a new one from one
 that has lain on an absent or rolled-back disk. It therefore outranks their data only if
 
-1. the others have not begun an era without its controller, which that controller never joined;
+1. most disks are in an era that it knows of, or have no data. Or else they went on without it;
 2. it was restored within the last hour, by its own machine's clock, and under the present secret.
 """
 
@@ -30,7 +30,6 @@ LINEAGE_KEY = "lineage"
 PENDING_KEY = "pending"  # the checksum of the backup that this copy is. Empty once it is in force
 RESTORED_KEY = "restored"  # a `Restoration`, for as long as the copy is pending
 OVERRULED_KEY = "overruled"
-LEFT_OUT_KEY = "left-out"  # the controllers whose disks were not seen when the latest era began
 PENDING_FOR_S = 3600.0
 KEPT_ERAS = 128  # a disk that has missed more is taken for a stranger's
 KEPT_OVERRULED = 8 * KEPT_ERAS
@@ -99,7 +98,6 @@ class Copy(msgspec.Struct, frozen=True):
     rows: frozenset[tuple[int, int]] = frozenset()  # if it has no lineage: revisions and hashes
     pending: bytes = b""  # these two are its records under `PENDING_KEY` and `OVERRULED_KEY`
     overruled: tuple[str, ...] = ()
-    left_out: tuple[int, ...] = ()  # as under `LEFT_OUT_KEY`
     has_expired: bool = False  # it has been pending for too long
     replaced: str = ""  # as in `Restoration`
 
@@ -138,16 +136,18 @@ def _doubts(copies: Mapping[int, Copy], cluster: str) -> dict[int, str]:
         return any(other.has_ended(copy.position.token) for other in own.values())
 
     at_stake = [it for it in copies.values() if it.position.revision and not it.pending]
-    latest = [it for it in at_stake if not has_ended(it)]
+    eras = [it.position.token for it in at_stake]
+    eras += (it.replaced for it in copies.values() if it.pending and it.replaced)
 
-    def doubt(index: int, copy: Copy) -> str:
-        if any(index in it.left_out and it.position.token != copy.replaced for it in latest):
-            return "the others have gone on without it"
+    def doubt(copy: Copy) -> str:
+        unknown = sum(era != copy.replaced and not copy.has_ended(era) for era in eras)
+        if at_stake and 2 * unknown >= len(copies):
+            return "the others have gone on without that disk"
         if at_stake and copy.position.lineage[-1].cluster != cluster:
             return "that was under another secret"
         return "that was over an hour ago" if at_stake and copy.has_expired else ""
 
-    return {i: doubt(i, it) for i, it in own.items() if it.pending and not has_ended(it)}
+    return {i: doubt(it) for i, it in own.items() if it.pending and not has_ended(it)}
 
 
 def pending_restore(copies: Mapping[int, Copy], cluster: str) -> int | None:

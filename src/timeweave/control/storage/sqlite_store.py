@@ -22,7 +22,6 @@ import msgspec
 from timeweave.control.storage import aside
 from timeweave.control.storage.disk import HUNG, Watchdog
 from timeweave.control.storage.lineage import (
-    LEFT_OUT_KEY,
     LINEAGE_KEY,
     OVERRULED_KEY,
     PENDING_FOR_S,
@@ -144,7 +143,6 @@ class SqliteStore(Store):
             frozenset((entry.revision, digest_of([entry])) for entry in unproven),
             pending,
             self._record(OVERRULED_KEY, tuple[str, ...]),
-            self._record(LEFT_OUT_KEY, tuple[int, ...]),
             bool(pending) and abs(time.time() - restored.made_at) > PENDING_FOR_S,
             restored.replaced,
         )

@@ -15,7 +15,6 @@ from timeweave.control.lifetimes import Work, race, stop
 from timeweave.control.storage.disk import HUNG, STALL_S
 from timeweave.control.storage.files import Fetcher
 from timeweave.control.storage.lineage import (
-    LEFT_OUT_KEY,
     LINEAGE_KEY,
     OVERRULED_KEY,
     PENDING_KEY,
@@ -286,10 +285,8 @@ class Member:
             raise Unavailable("the copy to found from has changed")
         lineage = order.lineage or records.position.continued(self._cluster)
         values = records.values | {LINEAGE_KEY: msgspec.msgpack.encode(lineage)}
-        for key in PENDING_KEY, RESTORED_KEY, LEFT_OUT_KEY:
+        for key in PENDING_KEY, RESTORED_KEY:
             values.pop(key, None)
-        if order.left_out:
-            values[LEFT_OUT_KEY] = msgspec.msgpack.encode(order.left_out)
         if order.begins_epoch:
             values |= new_epoch()
         if order.overruled:

@@ -107,7 +107,6 @@ class Order(msgspec.Struct, frozen=True):
     begins_epoch: bool = msgspec.field(default=False, name="is_restore")
     overruled: tuple[str, ...] = ()  # the eras whose copies count as empty: see `lineage`
     is_partial: bool = False  # for release 0.7: some were not halted, and may be running
-    left_out: tuple[int, ...] = ()  # the controllers whose disks were not seen
 
 
 class Records(msgspec.Struct, frozen=True):

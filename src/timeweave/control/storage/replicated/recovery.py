@@ -149,9 +149,8 @@ async def recover(
         begins_epoch = is_restore or 2 * sum(r.proven for r in final if r.index in behind) <= count
         lineage = position.continued(cluster, is_restore or 2 * len(behind) <= count)
         terms = lineage, source, position, begins_epoch, overruled
-        left_out = tuple(index for index in range(count) if index not in copies)
         orders = {
-            r.index: Order(r.life, generation, *terms, bool(left_out) and not skipped, left_out)
+            r.index: Order(r.life, generation, *terms, len(peers) < count and not skipped)
             for r in final
         }
         answers = await asyncio.gather(*(_promise(peer, orders[peer.index]) for peer in peers))
