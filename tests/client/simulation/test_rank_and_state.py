@@ -52,6 +52,38 @@ def test_nor_has_one_that_cannot_hear_whether_the_job_has_gone_on_without_it():
         assert (job.ranks[0].state.rank, job.ranks[4].state.rank) == (-1, 0)
 
 
+def test_but_one_for_which_the_job_has_only_waited_has():
+    with sharded(hosts=2, parts=(), rejoin_timeout_s=20) as job:
+        strike(job, "kill", "h2")
+        job.run(10.1)
+        strike(job, "freeze", "h1", 35)
+        job.run(33)
+        strike(job, "kill", "h0")
+        assert job.run(700, lambda: job.ranks[1].end)
+        assert writers(job) == [(1, job.ranks[0].state.step)]
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_a_state_that_was_only_doubted_begins_the_next_launch(is_copied):
+    def main(rank):
+        given = keywords(stage.cluster, rank, 2, rank) | {"rejoin_timeout_s": 5}
+        with pytest.raises(CollectiveError):
+            timeweave.run(own := State(), lambda *_: stage.sleep(1), lambda *_: None, **given)
+        step, given = own.step, given | {"launch": "next", "launch_id": "next", "size": 1}
+        assert own.rank == -1
+        own = pickle.loads(pickle.dumps(own)) if is_copied else own
+        stage.cluster.world.after(0, stage.cluster.elect)
+        timeweave.run(own, lambda *_: None, lambda *_: None, step + 1, **given)
+        return step, own.rank
+
+    with staged(2) as stage:
+        stays, dies = (Script(stage.cluster, lambda r=r: main(r)) for r in range(2))
+        stage.kernel.run(3.9)
+        stage.cluster.term.die()
+        stage.kill(1, dies)
+        assert stage.results([stays]) == [(3, 0)]
+
+
 def test_a_state_that_is_half_copied_has_neither_a_rank_nor_a_number():
     state = State({"a": np.zeros(1), "b": np.zeros(1)})
     state.place = 0

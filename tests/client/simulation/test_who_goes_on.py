@@ -5,7 +5,7 @@ import pytest
 from tests.client.simulation import sharded as stories
 from tests.client.simulation.programs import staged
 from tests.client.simulation.sharded import sharded, strike
-from tests.client.simulation.test_lost_records import restore
+from tests.client.simulation.test_lost_records import restart_all, restore
 from tests.client.simulation.test_run import Launch
 from tests.open_bugs import still_open
 from tests.simulation.job import require
@@ -273,13 +273,16 @@ def test_a_plain_launch_with_all_of_its_ranks_goes_on_from_what_a_restore_has_lo
         assert stage.results(programs) == [(0, 1, 2)] * 3
 
 
-def launch_beside_a_silent_one(stage, silent_s, **options):
+NEXT = {"launch": "next", "launch_id": "next"}
+
+
+def launch_beside_a_silent_one(stage, silent_s, name="train", restarts=False, **options):
     """Returns how the old launch's ranks end. They make steps, but reach no controller."""
 
     def is_cut_off(host):
         return host in ("h0", "h1") and stage.kernel.now() < heard_s
 
-    old, heard_s = Launch(stage, 2, 200, rejoin_timeout_s=20).start(), 0
+    old, heard_s = Launch(stage, 2, 200, rejoin_timeout_s=20, job=name).start(), 0
     stage.kernel.run(5)
     heard_s = stage.kernel.now() + silent_s
     rendezvous = stage.cluster.term.rendezvous
@@ -291,16 +294,19 @@ def launch_beside_a_silent_one(stage, silent_s, **options):
     rendezvous.note_holdings = lambda host, its: is_cut_off(host) or note_holdings(host, its)
     rendezvous._answer_peek = peek
     stage.kernel.run(8)
-    new = Launch(stage, 2, 200, restore=lambda _: 0, **options)
+    new = Launch(stage, 2, 200, restore=lambda _: 0, **{"job": name} | options)
     for rank in 0, 1:
         new.start(rank, host=f"h{rank + 2}")
+    if restarts:  # the next leader hears all hosts
+        stage.kernel.run(20)
+        restart_all(stage.cluster, 1)
     ends = old.results(within_s=300)
     new.one_state()
     return ends, max(step for _, step, _ in old.applied)
 
 
 @pytest.mark.parametrize(
-    "options", [{"launch": "next", "launch_id": "next"}, {"launch_id": "next"}], ids=str
+    "options", [NEXT, NEXT | {"restarts": True}, {"launch_id": "next"}], ids=str
 )
 def test_a_launch_that_was_cut_off_ends_once_it_hears_that_its_job_was_launched_again(options):
     with staged(4) as stage:
@@ -309,13 +315,49 @@ def test_a_launch_that_was_cut_off_ends_once_it_hears_that_its_job_was_launched_
     assert all(isinstance(end, CollectiveError) and "launch" in str(end) for end in ends)
 
 
+def test_a_launch_that_waits_in_a_reform_for_silent_hosts_is_not_ended_by_another():
+    with staged(6) as stage:
+        old = Launch(stage, 3, 40, job="train").start()
+        stage.kernel.run(5)
+        for host in 1, 2:
+            for each in old.scripts[host], stage.cluster.agents[f"h{host}"]:
+                each.freeze()
+                stage.cluster.world.after(70, each.thaw)
+        stage.kernel.run(35)
+        new = Launch(stage, 3, job="train", **NEXT)
+        for rank in range(3):
+            new.start(rank, host=f"h{rank + 3}")
+        assert old.one_state()["sums"][-1] == 3
+
+
 def test_so_do_its_steps_if_the_new_processes_have_its_id():
     with staged(4) as stage:
         assert launch_beside_a_silent_one(stage, 40)[1] < 100
 
 
-@pytest.mark.parametrize(("silent_s", "job"), [(14, "default"), (40, "another")])
+@pytest.mark.parametrize(("silent_s", "job"), [(14, "train"), (40, "another")])
 def test_but_not_after_a_pause_or_for_another_job(silent_s, job):
     with staged(4) as stage:
         ends, _ = launch_beside_a_silent_one(stage, silent_s, job=job, launch="b", launch_id="b")
     assert all(isinstance(end, State) for end in ends)
+
+
+@still_open("nothing tells a relaunch from an unrelated job", "^both went on")
+def test_a_job_with_no_name_does_not_run_beside_its_relaunch():
+    with staged(4) as stage:
+        _, last_step = launch_beside_a_silent_one(stage, 40, "default", **NEXT)
+    require(last_step < 100, "both went on")
+
+
+def test_the_controllers_own_deafness_is_no_silence_of_a_launch():
+    with staged(4) as stage:
+        old, rendezvous = Launch(stage, 2, 100, job="train").start(), stage.cluster.term.rendezvous
+        stage.kernel.run(5)
+        rendezvous.note_holdings = lambda *_: None
+        stage.kernel.run(25)
+        new = Launch(stage, 2, job="train", **NEXT)
+        for rank in 0, 1:
+            new.start(rank, host=f"h{rank + 2}")
+        stage.kernel.run(2)
+        del rendezvous.note_holdings
+        old.one_state()

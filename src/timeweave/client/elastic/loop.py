@@ -74,7 +74,7 @@ RETRY_S = 0.1  # before asking again to join, or whether a missing rank has come
 CALLBACK_S = 1e-4  # between looks at whether other threads have run a step's callbacks
 LEAVING_S = 20.0  # for the open calls of a rank that has raised, whose peers may be waiting for it
 ANNOUNCE_S = 10.0  # for telling the controllers of the end, which may need a new leader
-IN_TOUCH_S = 3 * POLL_S  # for which the controllers' word stands that a rank is still a member
+IN_TOUCH_S = 3 * POLL_S  # for which the controllers' word stands that a rank is up to date
 AWAITING = (
     "the job lacks %s, and waits up to %.0f s for a spare, "
     "or for a replacement with TIMEWEAVE_LAUNCH_ID=%s"
@@ -206,6 +206,7 @@ def _enter(identity: Identity, request: Join, timeout_s: float, state: State | N
         if answer.referral:
             raise _Referred(answer.referral)
         if state is not None and (answer.may_admit or answer.ended is not None):
+            state.adopt()
             state.is_behind = True  # its launch has begun without it
         idle.hear(answer)
 
@@ -499,8 +500,10 @@ class Loop:
     def _hear(self, answer: Answer) -> None:
         """Rule 9, for each answer in a reform."""
         if answer.left_out:
-            self.state.is_behind = True
-        elif answer.noted:
+            # A job that only waits for this rank is no further than the step after its floor.
+            is_latest = answer.is_awaited and self.state.number > answer.floor
+            self.state.is_behind = bool(self.state.sections) or not is_latest
+        if answer.noted:
             self._member_s = time.monotonic()
         if self._hear_as_spare:
             self._hear_as_spare(answer)
@@ -570,7 +573,7 @@ class Loop:
             return -inf
         except BaseException:
             # A process that is cut off cannot know how far the others have gone without it.
-            self.state.is_behind |= time.monotonic() > self._member_s + IN_TOUCH_S
+            self.state.is_doubted = time.monotonic() > self._member_s + IN_TOUCH_S
             raise
         self._missing_s = {r: s for r, s in self._missing_s.items() if r not in group.members}
         if outcome.generation != generation + 1:

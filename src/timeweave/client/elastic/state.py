@@ -202,7 +202,8 @@ class State(Mapping[str, np.ndarray]):
     # These are for `run`, and a pickle from an earlier release lacks some.
     _process = ""  # which last ran it
     place = -1  # the id of the first rank that this process was last given
-    is_behind = False  # the job may have gone on without this process
+    is_behind = False  # the job has gone on without this process
+    is_doubted = False  # or it may have, for all that the process could hear
     is_applying = False  # in `apply`
 
     def __init__(
@@ -232,7 +233,7 @@ class State(Mapping[str, np.ndarray]):
 
         Otherwise -1, so at most one process of a launch takes itself for the writer of a result.
         """
-        holds = self.number != NOT_HELD and not (self.is_torn or self.is_behind)
+        holds = self.number != NOT_HELD and not (self.is_torn or self.is_behind or self.is_doubted)
         return self.place if holds or self.is_loading or self.is_applying else -1
 
     @property
@@ -287,8 +288,9 @@ class State(Mapping[str, np.ndarray]):
 
     def adopt(self) -> None:
         """If another process last ran it, it counts as new, so that `restore` is called."""
-        self.is_applying = False  # as a copy that was made there still is
+        self.is_applying = self.is_doubted = False  # a copy from `apply` still has the first
         if self._process != this_process():
+            self.is_behind = False
             self.mark(NOT_HELD)
             self._process = this_process()
 

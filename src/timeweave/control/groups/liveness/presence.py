@@ -44,10 +44,17 @@ class Sightings:
         self._in_launch: dict[str, dict[int, tuple[_Report, Seated]]] = {}
         self._host_s: dict[str, float] = {}
         self._places: dict[str, _Places] = {}  # by host
-        self._swept_s = time.monotonic()
+        self._swept_s = self._listening_s = self._beat_s = time.monotonic()
 
     def note_holdings(self, host: str, holdings: Sequence[Holding]) -> None:
-        self._places[host] = _Places(time.monotonic(), holdings)
+        self._listening_s, self._beat_s = self.listening_s, time.monotonic()
+        self._places[host] = _Places(self._beat_s, holdings)
+
+    @property
+    def listening_s(self) -> float:
+        """Since when heartbeats have kept coming. If none does, this leader is the one cut off."""
+        now_s = time.monotonic()
+        return now_s if now_s > self._beat_s + HOLDING_LIFE_S else self._listening_s
 
     def holdings(
         self, host: str, group: str, since_s: float = -inf, life_s: float = HOLDING_LIFE_S

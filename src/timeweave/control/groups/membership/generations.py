@@ -122,6 +122,7 @@ class Record(msgspec.Struct, frozen=True):
     current_since: int = 0  # the first generation whose subgroups are current too
     unproven: tuple[Quorum, ...] = ()  # that a reform must hold, unless all have entered this
     dead: Dead = Dead()
+    superseded: str = ""  # the launch that `relaunches` has ended, as in its membership
     min_size: int = 0  # the least minority that the launch allowed when it began; 0 for none
     vacant: tuple[Place, ...] = ()  # under `run`: the places that lack ranks
     seated: dict[
@@ -146,6 +147,12 @@ class Record(msgspec.Struct, frozen=True):
     def is_waiting(self) -> bool:
         """Whether its generation lacks a rank without which it makes no step."""
         return self.needs_all and self.membership.size < self.launch_size
+
+    def waits_for(self, ranks: Sequence[int]) -> bool:
+        """Whether its generation makes no step, and no member has any of these ranks."""
+        if not (self.is_waiting and any(ranks[0] in place for place in self.vacant)):
+            return False
+        return ranks_of(self.membership.members).isdisjoint(ranks)
 
     def has_had_process(self, join: Join) -> bool:
         """Whether a member of its latest generation was launched just as this new process is."""

@@ -21,12 +21,12 @@ from timeweave.control.groups.membership.archive import FORGOTTEN
 from timeweave.control.groups.membership.blame import Blame
 from timeweave.control.groups.membership.generations import Record, Wait, first_record
 from timeweave.control.groups.membership.reachability import Asking, Contacts, Muster
-from timeweave.control.groups.membership.relaunches import SUPERSEDED
 from timeweave.control.groups.membership.replacements import Replacements
 from timeweave.control.groups.membership.resumption_watch import Vigil
 from timeweave.control.groups.membership.state_holders import Custodian
 from timeweave.control.waking import Signal
 from timeweave.model.cause import Cause
+from timeweave.model.custody import NOT_HELD
 from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import NO_RECORD, POLL_S, Answer, Awaited, Join
 
@@ -195,7 +195,7 @@ class Meeting:
         if (record := self.record) and (record.ended is not None or not record.has_member(join)):
             if record.end_of(join) is not None:
                 return _ENDED
-            if record.has_outlived(join) and record.membership.launch == SUPERSEDED:
+            if record.has_outlived(join) and record.superseded:
                 return record.broken
             if record.has_outlived(join):
                 return NO_RECORD if record.membership.launch == FORGOTTEN else _LAUNCHED_AGAIN
@@ -243,6 +243,7 @@ class Meeting:
         unmade = [self._unmade(subgroup, now) for subgroup in join.awaited]
         may_admit = bool(record and record.may_admit(join))
         arrival = self.arrivals.get(join.ticket)
+        is_awaited = bool(record and may_admit and record.waits_for(join.ranks))
         answer = Answer(
             settled_step=self._settled_step(join),
             waiting=refusal or (may_admit and self.waiting.own_reason) or self.waiting.reason,
@@ -261,6 +262,8 @@ class Meeting:
             running=self.waiting.for_holder or (may_admit and self.is_running),
             deserted=may_admit and self.is_deserted and bool(record and record.spare_ranks),
             may_admit=may_admit,
+            is_awaited=is_awaited,
+            floor=record.floor if record and is_awaited else NOT_HELD,
             steps_beside=may_admit and self.stepped_s > (arrival.first_s if arrival else now),
             has_spares=self._is_among_spares(join),
             needs_members=self.needs_members_from(join),
