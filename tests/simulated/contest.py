@@ -8,15 +8,17 @@ import numpy as np
 from benchmarks import clusters
 from benchmarks.simulated import Scene, ranks
 from benchmarks.simulated.run import Simulation
+from timeweave.bench.judge import AMPLE_S
 from timeweave.model.mix import Call, Mix
 from timeweave.model.workload import Workload
 
 
 class Caller:
-    def __init__(self, simulation, name, workload, priority, job):
+    def __init__(self, simulation, name, workload, priority, job, timeout_s):
         self._network, self._calls = simulation.network, ranks.calls_of(workload)
         with patch.object(ranks, "JOB", job):
-            self._group = ranks.Group(name, workload, simulation.sender.hosts, workload.hosts)
+            hosts = simulation.sender.hosts
+            self._group = ranks.Group(name, workload, hosts, workload.hosts, timeout_s)
         for client in self._group.clients:
             client._group.context.roster.priority = priority
 
@@ -38,10 +40,10 @@ class Contest:
     def __init__(self, simulation, topology):
         self.simulation, self._topology, self._callers = simulation, topology, []
 
-    def group(self, collective, hosts, size, priority=0, job="job"):
+    def group(self, collective, hosts, size, priority=0, job="job", timeout_s=AMPLE_S):
         workload = Workload(self._topology, collective, tuple(hosts), (1,) * len(hosts), size)
         name = f"{job}/{len(self._callers)}"
-        self._callers.append(Caller(self.simulation, name, workload, priority, job))
+        self._callers.append(Caller(self.simulation, name, workload, priority, job, timeout_s))
         return self._callers[-1]
 
     def begin_faults(self):

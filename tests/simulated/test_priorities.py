@@ -51,6 +51,19 @@ def test_gradients_end_in_time_on_links_that_tokens_never_leave(racks, ours, the
     assert tokens.wait_s() < 1.2 * calls * tokens_s
 
 
+@layouts
+@pytest.mark.parametrize("timeout_s", [10, 30])
+def test_giving_way_makes_no_call_miss_its_timeout(ours, theirs, timeout_s):
+    """It is planned for a sixth to a third of that, and six times its plan would be too long."""
+    with contest(leaf_spine(4, 2, 2, ranks=1), slowdown=25 * timeout_s) as racks:
+        tokens = racks.group("all-to-all", ours, 16 * MIB, priority=1)
+        size = (40 if ours == theirs else 20) * MIB
+        gradients = racks.group("reduce-scatter", theirs, size, timeout_s=timeout_s)
+        tokens_s, _ = racks.alone_s(tokens, gradients)
+        tokens.start(int(timeout_s / tokens_s) + 1)
+        assert gradients.start().wait_s() < 0.9 * timeout_s
+
+
 def test_a_long_call_gets_through_windows_that_longer_ones_keep_full():
     with contest(leaf_spine(4, 2, 2, ranks=1), slowdown=1000) as racks:
         higher = racks.group("all-to-all", range(8), 64 * MIB, priority=1)

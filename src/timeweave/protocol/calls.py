@@ -10,6 +10,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
 from itertools import accumulate
+from math import inf
 
 import ml_dtypes  # noqa: F401, as it lets numpy find bfloat16 by its name
 import msgspec
@@ -159,6 +160,7 @@ class HostCall:
         self.packed_counts: bytes | None = None
         self.summation: Summation | None = None
         self.balance = 0
+        self.timeout_s = inf  # its callers', which giving way must not make it miss
         self.tokens: TokenCall | None = None
         if first.collective in ("dispatch", "combine"):
             words = [np.zeros(0, np.int64) if c.counts is None else c.counts for c in ranks]

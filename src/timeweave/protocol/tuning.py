@@ -97,6 +97,8 @@ CLOSING, CLOSING_ROUNDS, CLOSING_WEIGHT = 0.85, 6, 3
 # A step stands still for no longer than the first, and then keeps a pace that would end it in the
 # longer of the other two. Both steps of a short call then take 22 s at most, of the client's 30.
 CREDIT_S, OWED_S, OWED_RATIO = 2.0, 6.0, 6
+# They shrink to end a call within the first share of its timeout. It stands for the second of that.
+ALLOWED_SHARE, CREDIT_SHARE = 0.75, 0.2
 HALT_BELOW = 0.1  # of its speed: a step that is left less stops, and keeps even its overdue frames
 OVERTIME_LOOKS = 4  # in a round trip, at a higher step whose last frames await their answers
 HIGH_LEAD = 0.4  # of the usual, above priority 0: the advice that stops others waits behind a lead

@@ -26,12 +26,14 @@ class _Account:
     owed_speed: float
     settled_s: float
     due_s: float  # when that speed would end it, or soon after its timetable has left frames behind
-    credit_s: float = tuning.CREDIT_S
+    most_credit_s: float
+    credit_s: float
     is_starved: bool = False
 
     def settle(self, speed: float, now: float) -> None:
         earned_s = (now - self.settled_s) * (speed / self.owed_speed - 1)
-        self.credit_s, self.settled_s = min(max(self.credit_s + earned_s, 0), tuning.CREDIT_S), now
+        self.credit_s = min(max(self.credit_s + earned_s, 0), self.most_credit_s)
+        self.settled_s = now
         # For good, or hosts would stop by turns and wait for each other's sums.
         self.is_starved |= self.credit_s < tuning.JITTER_S or now > self.due_s
 
@@ -65,15 +67,17 @@ class Precedence:
         self._open[sending] = party.priority
         self._priorities[party.priority] += 1
         if not sending.brief:
-            self._accounts[sending] = self._account(sending.flow, planned_s, now)
+            self._accounts[sending] = self._account(sending, planned_s, now)
         if len(self._open) > 1 or not sending.brief:
             self.review()
 
-    def _account(self, flow: Flow, planned_s: float, now: float) -> _Account:
+    def _account(self, sending: Sending, planned_s: float, now: float) -> _Account:
         """An instalment goes on with the credit of the one before."""
+        flow, credit_s = sending.flow, min(tuning.CREDIT_S, tuning.CREDIT_SHARE * sending.allowed_s)
         longest_s = max(tuning.OWED_S, tuning.OWED_RATIO * planned_s)
+        longest_s = min(longest_s, sending.allowed_s - credit_s)
         same = (replace(it) for other, it in self._accounts.items() if other.flow is flow)
-        return next(same, None) or _Account(1 / longest_s, now, now + longest_s)
+        return next(same, None) or _Account(1 / longest_s, now, now + longest_s, credit_s, credit_s)
 
     def remove(self, sending: Sending) -> None:
         self._priorities[priority := self._open.pop(sending)] -= 1

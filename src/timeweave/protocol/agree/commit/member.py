@@ -427,6 +427,7 @@ class Member:
             if ahead:
                 ahead.step.close(committed=False)
             try:
+                call.timeout_s = self.callers.timeout_s
                 step = self._exchange.start(self.number, call, version, self._on_whole)
             except TimeweaveError as error:
                 self._fail_step(error)
