@@ -13,11 +13,12 @@ Two hosts with 28 groups sent 4.5 to 6 times their payload, and failed calls tha
 | One window for all of a host's frames | Not built | A paused peer would close it for every job's long steps too |
 | No window for a step that is alone, and one for the rest | Not built | Many jobs with one brief step each collapse a shared uplink in the same way |
 | One relay's flow for all brief steps, with frames waiting at their channels | 19 s, and 1.2 times the payload | Its target queue was one datagram's time, so links ran empty. By reading, a barrier to the same peer also waits behind the whole backlog |
-| **One window for all brief steps, with frames waiting ahead of their channels** | 15.2 and 13.3 s, and 1.2 times | Chosen |
+| One window for all brief steps, with frames waiting ahead of their channels | 15.2 and 13.3 s, and 1.2 times | One job's slow peer closed it for all: another job's call of 0.03 s took 36 s |
+| **The same for each job** | The same | Chosen |
 
 ## The design
 
-- Frames wait in their step's line, and steps take turns, so another job's brief step gets a share at once. A frame that waits there has not been launched, so Python does not take it for overdue.
+- Frames wait in their step's line, and steps take turns, so a new one gets a share at once. A frame that waits there has not been launched, so Python does not take it for overdue.
 - A flow with no timetable *needs* its backlog, up to 256 KiB. As for a paced flow, a window far below its need has a longer target queue and smaller cuts. That keeps slow links full, and also keeps a relay's window open on a lossy cable.
 - A step that finds the window empty opens it to its own size, but to no more than four times what it was. So a lone step leaves at once as before, unless the last ones met congestion.
 - It opens to at most 0.2 s of a slow path. With 256 KiB, the first round of the simulated case had a queue of 1.8 s and took 1.59 times its bound. With the cap it has 0.3 s, and takes 1.28 times.
@@ -26,3 +27,5 @@ Two hosts with 28 groups sent 4.5 to 6 times their payload, and failed calls tha
 ## What is left
 
 The agents' own messages have no window. In the simulated case, 100 groups of 48 KiB take 1.9 to 2.1 times their bound, and those messages are a quarter of the payload.
+
+Within one job, a brief step to healthy peers still takes turns with that job's brief steps to a slow one.

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from tests.simulated.contest import contest
+from timeweave.model.faults import Fault
 from timeweave.model.topology import Host, Link, Switch, Topology
 
 KIB, MIB = 1 << 10, 1 << 20
@@ -60,6 +61,18 @@ def test_short_calls_leave_another_job_a_share(hosts, block_bytes):
             group.start(3)
         scene.idle(1)
         assert other.start().wait_s() < 3 * alone_s + 2
+
+
+def test_one_jobs_slow_peer_does_not_hold_up_another_jobs_short_calls():
+    slow = Fault("degrade-link", 0, tail="r1s0", head="leaf1", factor=0.02)
+    with contest(racks(2, 2, 100, "ecmp"), slowdown=1000, faults=[slow]) as scene:
+        groups = pairs(scene, 16, (0, 2), 240 * KIB)
+        (other,) = pairs(scene, 1, (0, 1), 240 * KIB, job="other")
+        (alone_s,) = scene.alone_s(other)
+        scene.begin_faults()
+        for group in groups:
+            group.start()
+        assert max(scene.spaced_s(other, 5, 1)) < 3 * alone_s
 
 
 def test_short_calls_of_many_groups_spread_over_the_spines():

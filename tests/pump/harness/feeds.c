@@ -82,7 +82,7 @@ int main(int count, char **arguments) {
     state = strtoull(arguments[1], NULL, 10);
     CHECK((pump = pump_new(hash, 5, 2, limits_with(0))));
     net = pump_net(pump, 0, 0, &policy);
-    pump_group(pump, 0, 0, 0);
+    pump_group(pump, 0, 0, 0, 0);
     for (int round = 0; round < atoi(arguments[2]); round++) play(2 * (uint32_t)round);
     pump_free(pump);
     printf("{\"exact\": %lld, \"overflowed\": %lld, \"cancelled\": %lld}\n", (long long)exact,

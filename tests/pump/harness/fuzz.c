@@ -197,7 +197,7 @@ static void play(int rounds) {
     const uint8_t lanes[PATHS][LANE_BYTES] = {{0}, {1}, {2}};
     for (int hops = 1; hops <= PATHS; hops++)
         CHECK(pump_path(pump, net, 0, (int32_t[]){3, 1, 2, 0} + (hops == 1), hops, lanes[0], hops, 0, 1e9) >= 0);
-    pump_group(pump, GROUP, 0, 0);
+    pump_group(pump, GROUP, 0, 0, 0);
     pump_relay_room(pump, one_in(2) ? 100 : 1 << 20);
     for (int round = 0; round < rounds; round++) {
         Tables tables;

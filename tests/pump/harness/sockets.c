@@ -68,7 +68,7 @@ static void open_pump(int turn) {
         CHECK(pump_path(pump, net, 0, (int32_t[]){0}, 1, lane, 1, 1e-6, 1e9) == i);
         if (!sprays) connect_lane(lane);
     }
-    pump_group(pump, 1, 0, 0);
+    pump_group(pump, 1, 0, 0, 0);
 }
 
 static void close_pump(void) {

@@ -283,7 +283,7 @@ int main(int count, char **arguments) {
         lay_paths(host);
         CHECK(pump_net_spray(pumps[host], nets[host], DATAGRAMS) == DATAGRAMS);
         for (int peer = 0; peer < HOSTS; peer++) give_ends(host, peer);
-        for (int group = 0; group < GROUPS; group++) pump_group(pumps[host], (uint64_t)group, 0, host);
+        for (int group = 0; group < GROUPS; group++) pump_group(pumps[host], (uint64_t)group, 0, host, (uint64_t)group % 2);
     }
     for (int group = 0; group < GROUPS; group++) begin(group);
     if (DATAGRAMS) wires_start(pumps, HOSTS + 1);

@@ -9,7 +9,7 @@ from weakref import ref
 
 import numpy as np
 from cachetools import LRUCache
-from xxhash import xxh3_128_intdigest
+from xxhash import xxh3_64_intdigest, xxh3_128_intdigest
 
 from timeweave.errors import TimeweaveError
 from timeweave.protocol.advice import Steering
@@ -41,7 +41,8 @@ class Exchange:
         self.begun: BegunStep | None = None  # the next step to start
         site.steer.meet(roster.membership.members)
         first_step = roster.membership.committed_step + 1
-        site.world.pump.open_group(roster.id, first_step, roster.me, on_error)
+        job = xxh3_64_intdigest(roster.membership.job.encode())
+        site.world.pump.open_group(roster.id, first_step, roster.me, on_error, job)
 
     def is_ready(self, call: HostCall, version: str, on_ready: Callable[[], None]) -> bool:
         """Whether its step can start without holding this thread. If not, it calls back."""

@@ -21,7 +21,7 @@ int pump_spray(Pump *pump, const Spraying *given) {
     if (!pump->spray) {
         Spray *spray = pump->spray = zeroed(sizeof(Spray));
         list_init(&spray->flows), list_init(&spray->stirred), list_init(&spray->silent), list_init(&spray->cut_short);
-        flow_init(&spray->prompt), flow_init(&spray->brief);
+        list_init(&spray->briefs), flow_init(&spray->prompt);
         spray->random = given->seed, spray->noise_s = spray->mean_noise_s = LEAST_NOISE_S, spray->bytes_per_s = 1e9;
         spray->wake_s = spray->volley_s = INFINITY, spray->budget = MOST_SCOUTS;
     }
@@ -35,6 +35,7 @@ void spray_free(Pump *pump) {
     Spray *spray = pump->spray;
     if (!spray) return;
     EACH(node, &spray->flows) free(OWNER(node, Flow, node));
+    EACH(node, &spray->briefs) free(OWNER(node, Flow, node));
     free(spray->replies), free(spray->timers), free(spray->regions), free(spray->masks), free(spray);
 }
 
@@ -374,6 +375,15 @@ static void call_out_all(Pump *pump, double now_s) {
     }
 }
 
+static void forget_idle(Node *flows, double now_s) {
+    EACH(node, flows) {
+        Flow *flow = OWNER(node, Flow, node);
+        if (flow->users || now_s < flow->used_s + IDLE_S) continue;
+        list_remove(&flow->node), list_remove(&flow->stirred);
+        free(flow);
+    }
+}
+
 /* Nothing says that a sender has gone, or has given a message up. */
 static void sweep(Pump *pump, double now_s) {
     for (uint32_t place = 0; place < pump->connection_room; place++) {
@@ -384,12 +394,7 @@ static void sweep(Pump *pump, double now_s) {
         bool is_idle = !channel_owes(channel) && list_empty(&connection->sends) && !connection->writing;
         if (is_idle && now_s > fmax(connection->moved_s, channel->came_s) + IDLE_S) connection_break(pump, connection, ECANCELED);
     }
-    EACH(node, &pump->spray->flows) {
-        Flow *flow = OWNER(node, Flow, node);
-        if (flow->users || now_s < flow->used_s + IDLE_S) continue;
-        list_remove(&flow->node), list_remove(&flow->stirred);
-        free(flow);
-    }
+    forget_idle(&pump->spray->flows, now_s), forget_idle(&pump->spray->briefs, now_s);
 }
 
 double channels_look(Pump *pump, double now_s) {

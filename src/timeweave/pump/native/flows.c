@@ -6,7 +6,7 @@
  * a longer queue, so the others give way to it, and all end together.
  *
  * Brief steps have no timetable. Each fits the links' queues, but many at once do not, so all of a
- * host's share one flow.
+ * job's share one flow. If jobs shared it, one job's slow peer would close it for the others.
  */
 #include "spray.h"
 
@@ -17,8 +17,8 @@ void flow_init(Flow *flow) {
 }
 
 /* The latest to be asked for are the first to be searched. */
-Flow *flow_of(Pump *pump, uint64_t group) {
-    Node *flows = &pump->spray->flows, *node = flows->next;
+static Flow *flow_among(Pump *pump, Node *flows, uint64_t group) {
+    Node *node = flows->next;
     while (node != flows && OWNER(node, Flow, node)->group != group) node = node->next;
     Flow *flow = node != flows ? OWNER(node, Flow, node) : resize(NULL, sizeof(Flow));
     if (node == flows) {
@@ -31,6 +31,8 @@ Flow *flow_of(Pump *pump, uint64_t group) {
     flow->used_s = clock_s(pump);
     return flow;
 }
+
+Flow *flow_of(Pump *pump, uint64_t group) { return flow_among(pump, &pump->spray->flows, group); }
 
 void flow_stir(Spray *spray, Flow *flow) {
     if (list_empty(&flow->stirred)) list_put(&spray->stirred, &flow->stirred);
@@ -129,10 +131,11 @@ static bool needs_no_window(const Spray *spray, const Program *program) {
 }
 
 /* One that is alone leaves at once, unless the last ones met congestion. */
-static void begin_brief(Spray *spray, const Task *task) {
+static void begin_brief(Pump *pump, const Task *task) {
     Run *run = task->run;
-    Flow *flow = run->flow = &spray->brief;
-    flow->users++, flow->least_bytes = spray->given.datagram_bytes;
+    Flow *flow = run->flow = flow_among(pump, &pump->spray->briefs, run->group->job);
+    if (!flow->is_brief) flow->is_brief = true, flow->window_bytes = INFINITY;
+    flow->users++, flow->least_bytes = pump->spray->given.datagram_bytes;
     if (load_bytes(flow) || !list_empty(&flow->line)) return;
     double whole_bytes = (double)run->program->sent_bytes + (double)sizeof(Header) * run->program->send_count;
     const Path *path = run->net->paths[task->own];
@@ -149,7 +152,7 @@ bool flow_holds(Pump *pump, Task *task) {
     if (!run->net->sprays) return false;
     bool is_brief = run->start.flags & (TINY | URGENT);
     if (!run->flow && is_brief && needs_no_window(pump->spray, run->program)) return false;
-    if (!run->flow) is_brief ? begin_brief(pump->spray, task) : begin(pump, run);
+    if (!run->flow) is_brief ? begin_brief(pump, task) : begin(pump, run);
     if (task->stage != WAITING || (list_empty(&run->flow->line) && may_go(pump, run->flow, task))) return false;
     task->stage = BLOCKED, task->in_line = true, task->first_s = clock_s(pump);
     list_put(is_brief ? &run->line : &run->flow->line, &task->line);
@@ -157,7 +160,7 @@ bool flow_holds(Pump *pump, Task *task) {
     return true;
 }
 
-/* A frame of each step in turn, so that none waits for all of another job's. */
+/* A frame of each step in turn, so that none waits for all of the others'. */
 static void admit_brief(Pump *pump, Flow *flow) {
     while (!list_empty(&flow->line) && has_room(flow)) {
         Run *run = OWNER(flow->line.next, Run, in_turn);
@@ -172,7 +175,7 @@ static void admit_brief(Pump *pump, Flow *flow) {
 }
 
 void flow_admit(Pump *pump, Flow *flow) {
-    if (flow == &pump->spray->brief) return admit_brief(pump, flow);
+    if (flow->is_brief) return admit_brief(pump, flow);
     while (!list_empty(&flow->line) && may_go(pump, flow, OWNER(flow->line.next, Task, line))) {
         Task *task = OWNER(flow->line.next, Task, line);
         task->in_line = false;
@@ -199,7 +202,7 @@ void flow_reserve(Pump *pump, Task *task) {
     Flow *flow = task->run->flow;
     task->in_line = false;
     if (!flow || !task->connection->channel) return;
-    if (task->attempts == 1 && flow != &pump->spray->brief) flow->progress = fmax(flow->progress, row_of(task)->due_s), look_ahead(pump, task->run);
+    if (task->attempts == 1 && !flow->is_brief) flow->progress = fmax(flow->progress, row_of(task)->due_s), look_ahead(pump, task->run);
     if (!task->connection->channel->silent_s) flow->queued_bytes += task->reserved_bytes = task->wire_bytes;
 }
 

@@ -274,10 +274,11 @@ struct Channel {
 
 struct Flow {
     Node node, stirred;
-    Node line;  /* Tasks that wait for the window */
+    Node line;  /* Tasks that wait for the window; or if it is brief, Runs, which take turns */
     Node fresh; /* Messages with pieces that have never left */
     Node late;  /* Units that are overdue */
-    uint64_t group;
+    uint64_t group; /* or if it is brief, the job */
+    bool is_brief;
     const Run *run; /* its latest, while that lasts */
     int users;      /* runs and messages */
     uint16_t step;  /* as heads name it */
@@ -331,11 +332,11 @@ typedef struct {
 struct Spray {
     Spraying given;
     uint64_t random;
-    Node flows, stirred; /* all Flows; and those that may be able to send */
+    Node flows, stirred; /* the groups' Flows; and those that may be able to send */
     Node silent;         /* Channels */
     Node cut_short;      /* Partials */
     Flow prompt;         /* with no window: for answers, and for a few brief steps of tiny frames */
-    Flow brief;          /* for all other brief steps. Its line is of Runs, which take turns */
+    Node briefs;         /* Flows: one for each job's other brief steps */
     Burst *replies;      /* a ring of receipts, scouts and echoes */
     uint32_t reply_first, reply_count, reply_room;
     Unit **timers;
@@ -368,7 +369,7 @@ static inline bool is_accepted(const Channel *channel) { return channel->id & 1;
 static inline bool message_lies_in_rank(const Message *message) { return message->rest && message->rest->lender == message->body; }
 
 static inline bool queues_show(const Spray *spray, const Flow *flow) { return flow->queue_s > SEEN_NOISES * spray->noise_s; }
-static inline bool is_unpaced(const Spray *spray, const Flow *flow) { return flow == &spray->prompt || flow == &spray->brief; }
+static inline bool is_unpaced(const Spray *spray, const Flow *flow) { return flow == &spray->prompt || flow->is_brief; }
 static inline double slackened(const Flow *flow, double factor) { return 1 + (factor - 1) * flow->slack; }
 
 /* Of so many pieces from this one on. */

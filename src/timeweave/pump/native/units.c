@@ -351,7 +351,7 @@ double spray_look(Pump *pump, double now_s) {
     while (spray->timer_count && spray->timers[0]->due_s <= now_s) overdue(pump, spray->timers[0], now_s);
     if (spray->wake_s <= now_s) {
         spray->wake_s = INFINITY;
-        flow_stir(spray, &spray->prompt), flow_stir(spray, &spray->brief);
+        flow_stir(spray, &spray->prompt);
         EACH(node, &spray->flows) {
             Flow *flow = OWNER(node, Flow, node);
             if (flow->wake_s <= now_s) flow->wake_s = INFINITY, flow_stir(spray, flow);
