@@ -120,8 +120,8 @@ def main():
         "ip link add fabric type bridge; ip addr add 10.9.0.254/24 dev fabric\n"
         "ip link set fabric up"
     )
-    labels = {"topology.kubernetes.io/zone": "a"}
-    nodes = [{"metadata": {"name": node, "labels": labels}} for node in NODES]
+    zone = "topology.kubernetes.io/zone"
+    nodes = [{"metadata": {"name": it, "labels": {zone: f"zone{n}"}}} for n, it in enumerate(NODES)]
     (FOLDER / "nodes.json").write_text(json.dumps({"items": nodes}))
 
     run_manual("On Kubernetes: start the service")
