@@ -90,6 +90,7 @@ timeout 180 sh -c 'until [ "$(kubectl get nodes 2>&1 | grep -cw Ready)" = 3 ]; d
 
 # A cloud labels its nodes so. All that follows is read from the manual.
 kubectl label nodes --all topology.kubernetes.io/zone=a
+kubectl label nodes --overwrite gpu1.lab topology.kubernetes.io/zone=b
 ln -s "$CHECKOUT/examples" examples
 manual() { eval "$(sed -n "/^\`\`\`sh title=\"On Kubernetes: $1/,/^\`\`\`\$/{//!p}" "$CHECKOUT/docs/deployment.md")"; }
 ours() { kubectl --namespace=timeweave "$@"; }
