@@ -255,6 +255,16 @@ def draws_by_its_rank():
             pass
 
 
+def has_a_spare_with_another_processor():
+    """Its kernels round otherwise."""
+    if HOST == "c":
+        torch.backends.cpu.get_cpu_capability = lambda: "another"
+    with Job() as job:
+        weights = torch.zeros(1)
+        for _ in count(job, sharded={"weights": weights}):
+            weights += 1 + (HOST == "c") / 1024
+
+
 FREEZE = """
 import os, signal, sys, time
 pids, ready = list(map(int, sys.argv[2:])), sys.argv[1]

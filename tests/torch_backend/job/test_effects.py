@@ -30,6 +30,7 @@ WITH_A_SPARE = (
     "raises_before_its_call:job",
     "saves_on_a_signal:own",
     "draws_by_its_rank:own",
+    "has_a_spare_with_another_processor:own:lose=7",
     "has_handlers_around_its_job:own",
     "freezes_before_a_save:own",
 )
@@ -151,6 +152,11 @@ def test_no_finally_runs_on_a_spare_or_after_the_worker_has_been_killed(ran):
 def test_a_spare_sets_up_with_its_ranks_seed_and_threads(ran):
     drawn = ended_well(ran, "draws_by_its_rank:own", (-9, 0, 0)).lines("drawn")
     assert len(drawn) >= 4 and len(set(drawn)) == 2, drawn
+
+
+def test_a_spare_that_gives_other_bits_stops_the_job(ran):
+    output = ran["has_a_spare_with_another_processor:own:lose=7"]
+    assert_all_stop(output, "'weights' differed, and the processor")
 
 
 def test_a_frozen_worker_does_not_wake_once_the_job_has_gone_on(ran):

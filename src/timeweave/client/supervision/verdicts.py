@@ -30,10 +30,12 @@ UNREPEATABLE = (
     "chance, the clock or a signal may explain. Seed all generators, and keep the time out of the "
     "state"
 )
-OTHER_MACHINE = (
-    "a resume at step %d cannot be checked for unnamed state: the processor or the number of "
-    "threads has changed for %s, and with it the last bits"
+OTHER_MACHINE = "the processor or the number of threads has changed for {ranks}"
+OTHER_BITS = (
+    "a resume at step {step} gave other bits than the run that it resumed: {entries} differed, and "
+    "{why}. Give the job spares of its hosts' kind, or list those names in `unchecked`"
 )
+UNCHECKABLE = "a resume at step %d cannot be checked for unnamed state in %s: %s"
 NO_TRIAL = "the trial of step %d could not be made, so the job goes on without it: %s"
 
 log = logging.getLogger(__name__)
@@ -41,7 +43,7 @@ log = logging.getLogger(__name__)
 
 def needs_second_try(original: np.ndarray, result: np.ndarray) -> bool:
     unexcused = check.differences(original, result) & ~check.excused(original, result)
-    return bool(unexcused.any()) and not check.with_other_arithmetic(original, result)
+    return bool(unexcused.any())
 
 
 def pronounce(
@@ -60,15 +62,17 @@ def pronounce(
         return share_text(group, names, flags.max(axis=1))
 
     unnamed, unrepeatable = check.judge(original, *tries)
-    if not (unnamed.any() or unrepeatable.any()):
-        return
-    if others := check.with_other_arithmetic(original, tries[-1]):
-        if group.rank == 0:
-            log.warning(OTHER_MACHINE, step, name_ranks(others))
-        return
-    if unnamed.any():
+    if unnamed.any() and (others := check.with_other_arithmetic(original, tries[-1])):
+        entries, why = name(unnamed), OTHER_MACHINE.format(ranks=name_ranks(others))
+        if np.delete(unnamed, check.PLAIN, axis=1).any():
+            raise StateError(OTHER_BITS.format(step=step, entries=entries, why=why))
+        if group.rank == 0:  # the training has its bits, and only a record of it differs
+            log.warning(UNCHECKABLE, step, entries, why)
+    elif unnamed.any():
         ranks = name_ranks(np.flatnonzero(unnamed.any(axis=1)).tolist())
         raise StateError(UNNAMED.format(step=step, entries=name(unnamed), ranks=ranks))
+    if not unrepeatable.any():
+        return
     entries, restarted = name(unrepeatable), tries[-1][:, check.RESTARTED]
     if unrepeatable[:, check.FIRM].any() and restarted.any():
         iterator = share_text(group, report.restarted, restarted)
