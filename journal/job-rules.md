@@ -44,6 +44,13 @@ A clock or a signal excuses only named dicts and lists, which are where programs
 
 To block signals during a resumed setup was the short way, but the processes that the setup starts would inherit the mask, and `terminate()` would then hang. The worker instead puts a handler of its own in front of the program's until the loop begins.
 
+## A worker that is in the middle of something
+
+A failed call in a resumed setup could reach an `except` inside the `with`, whose model was still untrained. Such a worker now reports the failure where it would have raised it.
+
+A resume also killed a survivor in the middle of `torch.save`. That is harmless if the step is made again, but the job may have no spare left. To let every worker finish its step would make each recovery wait for a whole evaluation.
+So the supervisor stops the worker, looks at its open files, and lets it go on for up to 15 s only while one of them is being written.
+
 ## A frozen worker
 
 The review held that only the storage can fence a rank that wakes from a freeze. But the kernel's timers run while a process is stopped, and `SIGKILL` ends a stopped process.

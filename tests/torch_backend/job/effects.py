@@ -183,7 +183,7 @@ def saves_for_longer_than_its_timeout():
 def saves_on_a_signal():
     """The spare gets it too, and a failure undoes the step in which it came."""
     trained = torch.zeros(1)
-    signal.signal(signal.SIGUSR1, lambda *_: say("saved", HOST, int(trained)))
+    signal.signal(signal.SIGUSR1, lambda *_: say("saved", HOST, int(trained), step))
     write("supervisors", os.getpid())
     with Job() as job:
         for step in count(job, sharded={"trained": trained}):
@@ -196,6 +196,41 @@ def saves_on_a_signal():
                     os.kill(int(supervisor), signal.SIGUSR1)
                 time.sleep(1)
                 fail_a_call()
+
+
+def is_signalled_before_it_restores():
+    trained = torch.zeros(1)
+    signal.signal(signal.SIGUSR1, lambda *_: say("saved", int(trained)))
+    with Job() as job:
+        os.kill(os.getpid(), signal.SIGUSR1)
+        for _ in count(job, sharded={"trained": trained}, restore=lambda: int(trained.fill_(3))):
+            pass
+
+
+def fails_again_in_its_setup(job):
+    try:
+        if job.step and strike(0, 0):
+            fail_a_call()
+        dist.barrier()
+    except CollectiveError:
+        say("saved")
+        raise
+    for _ in count(job):
+        pass
+
+
+def writes_a_file_as_a_peer_crashes(job):
+    for step in count(job):
+        if strike(step, 6):
+            with path("file").open("w", buffering=1) as file:
+                for _ in range(20):
+                    file.write("a part\n")
+                    time.sleep(0.05)
+        elif step == 6 and dist.get_rank() == 1 and is_first_time("crash"):
+            while not path("file").exists():
+                time.sleep(0.01)
+            os.kill(os.getpid(), signal.SIGKILL)
+    say("parts", path("file").read_text().count("a part"))
 
 
 def is_signalled_in_a_recovery():

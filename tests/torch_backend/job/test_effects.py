@@ -23,6 +23,9 @@ WITH_NONE = (
     "saves_beyond_its_end:job",
     "saves_for_longer_than_its_timeout:own",
     "is_signalled_in_a_recovery:own:crash=5",
+    "is_signalled_before_it_restores:own",
+    "fails_again_in_its_setup:job:crash=5",
+    "writes_a_file_as_a_peer_crashes:job",
     "saves_and_exits_on_sigterm:own",
     "has_handlers_around_its_job:own:lose=5",
 )
@@ -128,8 +131,20 @@ def test_a_handler_runs_only_on_the_trained_state(ran):
     saves = [
         it.split() for it in ended_well(ran, "saves_on_a_signal:own", (0, 0, 0)).lines("saved")
     ]
-    assert [host for host, _ in saves] == list("aabb"), "once, and again in the repeated step"
-    assert all(int(trained) >= 7 for _, trained in saves), saves
+    assert [host for host, *_ in saves] == list("aabb"), "once, and again in the repeated step"
+    assert all(int(trained) >= 7 and int(step) >= 6 for _, trained, step in saves), saves
+
+
+def test_a_handler_waits_for_the_checkpoint_that_a_launch_begins_with(ran):
+    assert ran["is_signalled_before_it_restores:own"].lines("saved") == ["3", "3"]
+
+
+def test_no_except_sees_a_call_fail_before_the_state_is_loaded(ran):
+    assert not ended_well(ran, "fails_again_in_its_setup:job:crash=5").lines("saved")
+
+
+def test_a_resume_lets_a_file_be_finished(ran):
+    assert ended_well(ran, "writes_a_file_as_a_peer_crashes:job").lines("parts") == ["20"] * 2
 
 
 def test_a_signal_in_a_recovery_sets_its_flag_after_the_load(ran):

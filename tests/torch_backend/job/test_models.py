@@ -71,3 +71,12 @@ def test_so_does_megatron_with_its_own_optimizers(bed, tmp_path):
     check = compare(bed, tmp_path, cases)
     for case in cases:
         check(case)
+
+
+@pytest.mark.skipif(not importlib.util.find_spec("torchdata"), reason="it is optional")
+def test_torchdatas_loader_gives_the_batches_of_a_run_with_no_job(bed, tmp_path):
+    cases = "loading:shuffles_with_its_own_generator", "loading:sets_its_epoch_after_the_load"
+    ways = "plain", "job:crash=1:crash=5:crash=7:crash=10"
+    outputs = launch(bed, tmp_path, [f"{case}:{way}" for case in cases for way in ways], ranks=1)
+    for case in cases:
+        assert_same_bits(outputs[f"{case}:{ways[1]}"], outputs[f"{case}:plain"])

@@ -5,6 +5,7 @@ Each loop is run twice: from step 0, and from step 6 with what the first run had
 
 import time
 from collections import defaultdict, deque
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -160,6 +161,68 @@ def trainer_that_counts(steps, _):
 @stopped(NEVER)
 def trainer_that_overwrites(steps, _):
     Learner().fit(steps, counts=False)
+
+
+class Meter:
+    total = 0.0
+
+    def reset(self):
+        self.total = 0.0
+
+    def add(self, value):
+        self.total += value
+
+
+class Warming:
+    def __init__(self):
+        self.number, self.meter = 0, Meter()
+
+    def rate(self):
+        return 0.1 if self.number < 4 and self.meter.total > 1 else 1
+
+    def step(self, number):
+        self.number = number
+        self.meter.reset()
+        self.meter.add(LOSSES[number])
+        self.rate()
+
+
+@stopped(NEVER)
+def one_method_writes_what_another_reads(steps, _):
+    train = Warming().step
+    for step in steps:
+        train(step)
+
+
+@stopped(BEFORE, "`add.__self__.total`")
+def meter_that_is_seldom_reset(steps, _):
+    meter = Meter()
+    add, reset = meter.add, meter.reset
+    for step in steps:
+        add(LOSSES[step])
+        if step % 4 == 3:
+            reset()
+
+
+@stopped(AFTER, "kept")
+def keeps_its_last_files(steps, _):
+    kept = []
+    for step in steps:
+        kept.append(Path(str(step)))
+
+
+@stopped(NEVER)
+def keeps_futures(steps, _):
+    futures = []
+    for _ in steps:
+        futures.append(object())
+
+
+@stopped(BEFORE, "`losses`")
+def keeps_many_tensors(steps, _):
+    losses = []
+    for step in steps:
+        losses += torch.full([20], step).unbind()
 
 
 @stopped(BEFORE, "`saves`")

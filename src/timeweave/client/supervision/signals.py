@@ -18,6 +18,7 @@ import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from math import inf
 from multiprocessing.connection import Connection
 from typing import Any, NoReturn
 
@@ -116,6 +117,11 @@ class Relay:
         self._catch_up()
         return any(not LOADING < it.last < step for it in self._got)
 
+    def let_arrive(self) -> None:
+        """Returns once the worker has got every signal."""
+        latest_s = max((it.at_s for it in self._got), default=-inf)
+        time.sleep(max(latest_s + PASSING_S - time.monotonic(), 0))
+
     def note_end_of_worker(self) -> None:
         """Call it once a worker has been killed, which may have undone what a signal began.
 
@@ -127,10 +133,17 @@ class Relay:
         self._got = [it for it in self._got if it.number != signal.SIGALRM]  # its timer has gone
 
     def close(self) -> None:
+        """The supervisor is about to exit, or to `give_back`."""
         self._workers += 1
+        self._notices.close()
+        for number in RELAYED:
+            if callable(self._before[number]):  # which would save the untrained model
+                signal.signal(number, signal.SIG_IGN)
+
+    def give_back(self) -> None:
+        """To the program's handlers, if it goes on with no Job."""
         for number, handler in self._before.items():
             signal.signal(number, signal.SIG_DFL if handler is None else handler)
-        self._notices.close()
 
     def _catch_up(self) -> None:
         now_s = time.monotonic()
@@ -157,13 +170,8 @@ class Relay:
         elif number in ENDING and self._is_spare:
             raise SystemExit(0)
         elif number in ENDING:
-            timer = threading.Timer(RECOVERY_S, self._give_up, (number, self._workers))
-            timer.daemon = True
-            timer.start()
-
-    def _give_up(self, number: int, workers: int) -> None:
-        if workers == self._workers:
-            os._exit(128 + number)
+            workers = self._workers
+            _start_timer(lambda: workers == self._workers and os._exit(128 + number))
 
 
 class Deferral:
@@ -172,8 +180,9 @@ class Deferral:
     Blocking them would not do, since the processes that the setup starts would inherit that.
     """
 
-    def __init__(self, due: Iterable[tuple[int, int]]) -> None:
-        """`due` are those to handle again, each with its step."""
+    def __init__(self, due: Iterable[tuple[int, int]], is_first: bool) -> None:
+        """`due` are those to handle again, each with its step. `is_first` is as in `Start`."""
+        self._is_first = is_first
         self._due, self._handlers = list(due), dict[int, Any]()
         self._set, self._get = _signal.signal, _signal.getsignal
 
@@ -211,5 +220,15 @@ class Deferral:
 
     def _note(self, number: int, _: object) -> None:
         if self._handlers.get(number) is signal.default_int_handler:
+            if self._is_first:
+                raise KeyboardInterrupt
             die_of(number)
         self._due.append((LOADING, number))
+        if self._is_first and number in ENDING:  # it has nothing to save, and its setup may hang
+            _start_timer(lambda: self._handlers and os._exit(128 + number))
+
+
+def _start_timer(action: Callable[[], object]) -> None:
+    timer = threading.Timer(RECOVERY_S, action)
+    timer.daemon = True
+    timer.start()

@@ -8,6 +8,7 @@ from __future__ import annotations
 import sys
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager
+from itertools import compress
 from types import FrameType
 from typing import Any
 
@@ -17,7 +18,7 @@ from torch.optim import Optimizer
 
 from timeweave.client.elastic.state import Sharding, divide
 from timeweave.client.supervision.images import SECTIONS, Entry, Image
-from timeweave.client.torch.job import libraries, values
+from timeweave.client.torch.job import generators, libraries, loaders, values
 from timeweave.client.torch.job.layers import Layers, address_of
 from timeweave.client.torch.job.pickling import from_bytes, to_pieces
 from timeweave.client.torch.job.search import is_variable
@@ -60,6 +61,7 @@ class NamedState:
         found = older + find_objects()
         self._optimizers = [it for it in alive(found) if isinstance(it, Optimizer)]
         self._reached = reached = self._reach()
+        self._loaders = loaders.among(reached.values())
         modules = [it for it in reached.values() if isinstance(it, nn.Module)]
         self._layers = Layers(
             libraries.with_their_ddps(modules, alive(found)), self._own_tensors(modules)
@@ -97,10 +99,23 @@ class NamedState:
         return [it for key, it in found.items() if key not in inside]
 
     def _generators(self) -> list[Any]:
-        """Those of the named objects."""
-        return [
-            it for name in sorted(self._named) for it in values.generators_of(self._named[name])
-        ]
+        """Those of the named objects, and of the loaders inside them."""
+        named = [self._named[name] for name in sorted(self._named)]
+        return [it for thing in named + self._loaders for it in values.generators_of(thing)]
+
+    def _read_generators(self) -> list[Any]:
+        return [values.read(it) for it in self._generators()]
+
+    def _load_generators(self, states: list[Any]) -> None:
+        for it, state in zip(self._generators(), states, strict=True):
+            values.load(it, state)
+
+    @contextmanager
+    def _drawing_nothing(self) -> Iterator[None]:
+        own, shared = self._read_generators(), generators.get()
+        yield
+        self._load_generators(own)
+        generators.put(shared)
 
     def _reach(self) -> dict[int, Any]:
         """By id, each object whose `state_dict` is part of the state."""
@@ -132,7 +147,7 @@ class NamedState:
         """Of unnamed modules, since the last call."""
         return self._unnamed.digest_changed()
 
-    def save(self, image: Image, progress: object, generators: list[Any]) -> None:
+    def save(self, image: Image, progress: object, global_generators: list[Any]) -> None:
         """Raises StateError if an unnamed optimizer has state by now."""
         self._unnamed.refuse_stepped()
         buffers: dict[str, list[Tensor]] = {name: [] for name in sorted(self._named)}
@@ -144,11 +159,12 @@ class NamedState:
             ]
             with _naming(TENSORS):
                 changes = self._layers.read_changes(), self._views.read()
+                started = list(map(loaders.has_started, self._loaders))
                 sections[-1] += [
                     Entry(TENSORS, to_pieces((buffers, self._layers.read_tensors()))),
                     Entry(CHANGES, to_pieces(changes), is_checked=False),
-                    Entry(GENERATORS, to_pieces(generators), is_checked=False),
-                    Entry(HELD, to_pieces([*map(values.read, self._generators())]), False),
+                    Entry(GENERATORS, to_pieces(global_generators), is_checked=False),
+                    Entry(HELD, to_pieces((self._read_generators(), started)), False),
                     Entry(TRAINED, to_pieces(self._unnamed.digest_trained())),
                     Entry(PROGRESS, to_pieces(progress), is_checked=False),
                 ]
@@ -187,10 +203,12 @@ class NamedState:
         for name, it in self._named.items():
             with _fitting(repr(name), step), self._seeming_started():
                 values.load(it, from_bytes(saved[repr(name)], buffers[name]))
-                values.read(it)  # at which torchdata's loader draws a seed for its new iterator
+                values.read(it)  # at which a loader may draw a seed for its new iterator
         with _fitting(HELD, step):  # last, since a load may draw from them
-            for it, value in zip(self._generators(), from_bytes(saved[HELD]), strict=True):
-                values.load(it, value)
+            states, started = from_bytes(saved[HELD])
+            self._load_generators(states)
+            for loader in compress(self._loaders, started):
+                loaders.around_next_start(loader, self._drawing_nothing)
         libraries.let_static_graphs_begin_unsynced(self._layers.all())
         return from_bytes(saved[GENERATORS])
 
@@ -211,6 +229,7 @@ class NamedState:
         """Gives each parameter a place in its optimizer's state, in the order of the groups.
 
         Otherwise PyTorch's `get_state_dict` makes a step, and its `set_state_dict` raises.
+        A loader, by contrast, must not start.
         """
         places = [
             (it.state, parameter)
@@ -222,7 +241,8 @@ class NamedState:
         for state, parameter in places:
             state[parameter] = state.pop(parameter, {})
         try:
-            yield
+            with loaders.unstarted():
+                yield
         finally:
             for it in self._optimizers:
                 state = vars(it).get("state", {})  # which a load replaces

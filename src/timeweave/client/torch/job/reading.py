@@ -7,11 +7,13 @@ taken to make at least one turn, and exceptions are ignored.
 from __future__ import annotations
 
 import dis
+import inspect
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, fields
 from functools import cache
 from types import CodeType
+from typing import NamedTuple
 
 CLOCKS = frozenset(
     f"{dot}{name}{unit}"
@@ -45,11 +47,7 @@ class Uses:
 def of_loop(code: CodeType, offset: int) -> Uses:
     """Of one turn of the loop in which a frame stands. Empty if it stands in none."""
     flow = _Flow(code)
-    now = flow.steps[bisect_right(flow.offsets, offset) - 1]
-    # Python copies the test of a `while` to its end, and only that copy is inside the loop.
-    alike = (at for at, it in enumerate(flow.steps) if it.positions == now.positions)
-    copies = [at for at in alike if flow.steps[at].opname == now.opname]
-    head = next((at for at in copies if at in flow.reaching(at)), copies[0])
+    head = flow.head_at(offset)
     uses = flow.uses(flow.after(head), flow.reaching(head), head)
     for inner in _inner(code):  # which only its comprehensions can be, unless they have a name
         if inner.co_name.endswith(("comp>", "<genexpr>")) and flow.makes(inner, head):
@@ -68,6 +66,52 @@ def of_function(code: CodeType) -> Uses:
     return uses
 
 
+class Effect(NamedTuple):
+    """Of running some code, with the functions that it calls."""
+
+    exposed: frozenset[str] = frozenset()
+    stored: frozenset[str] = frozenset()  # on every way through it
+
+
+class Calls:
+    """Follows a name's stores across functions, as when one method resets what another adds to.
+
+    `callees` has the functions that go by each name. To load such a name is taken to call it.
+    """
+
+    def __init__(self, callees: Mapping[str, Collection[CodeType]]) -> None:
+        self._callees, self._effects = callees, dict[CodeType, Effect]()
+
+    def exposed(
+        self, loops: Iterable[tuple[CodeType, int]], others: Iterable[CodeType]
+    ) -> set[str]:
+        """By those loops, and by any of the `others` that no name leads to."""
+        found = set[str]()
+        for code, offset in loops:
+            head = (flow := _Flow(code)).head_at(offset)
+            found |= flow.effect(self._of_operand, flow.after(head), flow.reaching(head), head)[0]
+        for code in [it for it in others if it not in self._effects]:
+            found |= self._of_function(code).exposed
+        return found
+
+    def _of_operand(self, operand: str | CodeType) -> Effect:
+        if isinstance(operand, CodeType):  # which may never be called
+            return Effect(self._of_function(operand).exposed)
+        if not (effects := [self._of_function(it) for it in self._callees.get(operand, ())]):
+            return Effect()
+        exposed, stored = zip(*effects, strict=True)
+        return Effect(frozenset.union(*exposed), frozenset.intersection(*stored))
+
+    def _of_function(self, code: CodeType) -> Effect:
+        if code not in self._effects:
+            self._effects[code], flow = Effect(), _Flow(code)  # which ends a recursion
+            exposed, stored = flow.effect(self._of_operand, [0], set(range(len(flow.steps))))
+            own = set(code.co_varnames + code.co_cellvars)
+            is_lazy = code.co_flags & inspect.CO_GENERATOR
+            self._effects[code] = Effect(exposed - own, frozenset() if is_lazy else stored - own)
+        return self._effects[code]
+
+
 def names_in(code: CodeType) -> set[str]:
     """All variables and attributes that it or the code inside it mentions."""
     own = code.co_names + code.co_varnames + code.co_cellvars + code.co_freevars
@@ -83,6 +127,13 @@ class _Flow:
         self.steps = [it for it in dis.get_instructions(code) if it.opname != "EXTENDED_ARG"]
         self.offsets = [it.offset for it in self.steps]
         self._events = [list(self._read_events(at)) for at in range(len(self.steps))]
+
+    def head_at(self, offset: int) -> int:
+        """Python copies the test of a `while` to its end, and only that copy is inside the loop."""
+        now = self.steps[bisect_right(self.offsets, offset) - 1]
+        alike = (at for at, it in enumerate(self.steps) if it.positions == now.positions)
+        copies = [at for at in alike if self.steps[at].opname == now.opname]
+        return next((at for at in copies if at in self.reaching(at)), copies[0])
 
     def after(self, at: int) -> list[int]:
         step, found = self.steps[at], []
@@ -126,8 +177,31 @@ class _Flow:
             uses.derived |= stored[head] - uses.exposed
         return uses
 
+    def effect(
+        self,
+        of_operand: Callable[[str | CodeType], Effect],
+        starts: list[int],
+        inside: set[int],
+        head: int | None = None,
+    ) -> Effect:
+        loads, stores = dict[int, set[str]](), dict[int, set[str]]()
+        for at in inside:
+            names, constant = self._names(at, is_store=False), self.steps[at].argval
+            operands = [constant] if isinstance(constant, CodeType) else names
+            effects = list(map(of_operand, operands))
+            loads[at] = set(names).union(*(it.exposed for it in effects))
+            stores[at] = set[str]().union(*(it.stored for it in effects))
+        stored = self._stored_before(starts, inside, head, stores)
+        exposed = frozenset[str]().union(*(loads[at] - names for at, names in stored.items()))
+        ends = [names for at, names in stored.items() if self._kind(at).startswith("RETURN_")]
+        return Effect(exposed, frozenset.intersection(*ends) if ends else frozenset())
+
     def _stored_before(
-        self, starts: list[int], inside: set[int], head: int | None
+        self,
+        starts: list[int],
+        inside: set[int],
+        head: int | None,
+        by_calls: Mapping[int, set[str]] | None = None,
     ) -> dict[int, frozenset[str]]:
         """For each instruction that is reached, the names that every way to it has stored."""
         stored: dict[int, frozenset[str]] = {}
@@ -136,7 +210,9 @@ class _Flow:
             at, names = todo.pop()
             if at in inside and (at not in stored or not stored[at] <= names):
                 stored[at] = names = names & stored.get(at, names)
-                names = names.union(self._names(at, is_store=True))
+                names = names.union(
+                    self._names(at, is_store=True), by_calls[at] if by_calls else ()
+                )
                 todo += [(later, names) for later in self.after(at) if at != head]
         return stored
 

@@ -11,7 +11,8 @@ from collections import deque
 from collections.abc import Collection, Iterator
 from functools import partial
 from numbers import Number
-from types import FunctionType, MethodType, ModuleType, SimpleNamespace
+from pathlib import PurePath
+from types import CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -49,6 +50,8 @@ class Search:
         self._shared: dict[int, reading.Uses] = {}  # by the id of a module's globals
         self._holders: list[tuple[Place, Any, set[str]]] = []  # with the names already followed
         self._functions: set[FunctionType] = set()
+        self._callees: dict[str, set[CodeType]] = {}  # by name
+        self._owners: list[Place] = []  # of bound methods, which may have a better name elsewhere
         self._iterators: list[str] = []
         self.places: list[Place] = []
         self.loaded: set[str] = set()
@@ -59,8 +62,19 @@ class Search:
             self._follow_globals(uses, frame.f_globals, but=own)
             for name in sorted(uses.loaded & own):
                 self._visit(Place(code.co_name, name, name, Local(code, name), uses))
-        while any([self._follow_parts(*it) for it in list(self._holders)]):  # noqa: C419
-            pass
+        while True:
+            if not any([self._follow_parts(*it) for it in list(self._holders)]):  # noqa: C419
+                if not self._owners:
+                    break
+                self._visit(self._owners.pop(0))
+        loops = [(it.f_code, it.f_lasti) for it in frames]
+        exposed = None
+        with skipping_odd_objects():  # such as calls that go deeper than Python's stack
+            codes = [it.__code__ for it in self._functions]
+            exposed = reading.Calls(self._callees).exposed(loops, codes)
+        lasting = [it for it in self.places if exposed is None or it.name in exposed]
+        self.lasting = {it.key for it in lasting}  # which no other function has just written
+        self.carried = {it.key for it in lasting if it.is_carried}
 
     def name_iterator(self) -> str:
         """One that may give the loop its data, or nothing."""
@@ -104,9 +118,14 @@ class Search:
     def _look_at(self, place: Place) -> None:
         it = place.slot.get(self._scopes)
         words = _words(place.label)
+        if type(function := it.__func__ if type(it) is MethodType else it) is FunctionType:
+            self._note_callee(place.name, inspect.unwrap(function))
+        if type(it) is MethodType and place.depth < MOST_DEPTH:
+            slot, label = Attribute(place.slot, "__self__"), f"{place.label}.__self__"
+            self._owners.append(Place(place.scope, label, "", slot, place.uses, place.depth + 1))
         if it is MISSING or id(it) in self._seen or {words, words[-1:]} & self._unchecked:
             return
-        if it is None or isinstance(it, Number | str | np.generic):
+        if it is None or isinstance(it, Number | str | PurePath | np.generic):
             self.places.append(place)
             return
         self._seen[id(it)] = it
@@ -120,6 +139,10 @@ class Search:
                 self._visit_code(function, place)
         elif not self._visit_code(it, place) and _is_iterator(it):
             self._iterators.append(place.label)
+
+    def _note_callee(self, name: str, function: Any) -> None:
+        if type(function) is FunctionType and is_own(function.__globals__):
+            self._callees.setdefault(name, set()).add(function.__code__)
 
     def _visit_code(self, it: Any, place: Place) -> bool:
         """Whether it is one of the program's functions, classes, modules or objects."""

@@ -15,11 +15,13 @@ over the numbers before the step, and after it whatever else the step has left s
 
 from __future__ import annotations
 
+import logging
 import time
 from collections import deque
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 from numbers import Number
+from pathlib import PurePath
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -42,8 +44,12 @@ REMEDY = (
 )
 LOST = "a resume at step {step} would lose {names} of rank {rank}, which the loop reads. " + REMEDY
 ADVICE = (
-    "the loop has changed {names}, which a resume would lose, and the job would stop. " + REMEDY
+    "the loop has changed {names}, which a resume would lose. The job would then stop, unless the "
+    "program sets the same value again. " + REMEDY
 )
+LEFT_BEHIND = "a move cannot take %s along, which starts again"
+
+log = logging.getLogger(__name__)
 
 
 class Note(NamedTuple):
@@ -61,7 +67,7 @@ class Variables:
     def __init__(self, noted: Noted) -> None:
         self._noted, self._first = noted, Noted()
         self._watched: dict[str, Place] = {}
-        self._carried: set[str] = set()
+        self._carried, self._lasting = set[str](), set[str]()
         self._values: dict[str, Any] = {}  # as last read
         self._read_s = [clock() for clock in CLOCKS]
         self.stale: tuple[str, ...] = ()
@@ -71,30 +77,31 @@ class Variables:
         """Call it from the loop's first turn."""
         search = Search(named, unchecked)
         self._watched = {it.key: it for it in search.places if it.is_read}
-        self._carried = {key for key, it in self._watched.items() if it.is_carried}
+        self._carried, self._lasting = search.carried, search.lasting
         self.reads_clock = bool(search.loaded & reading.CLOCKS)
         self._first = now = self._read()
         self._watched = {key: self._watched[key] for key in now}
-        self.stale = tuple(key for key, it in self._noted.items() if now.get(key, it)[0] != it[0])
+        self.stale = self._stale_in(now, self._noted)
         self._values.clear()
         if not (is_step_read or any(isinstance(it, DataLoader) for it in named)):
             self.restarted = search.name_iterator()
 
     def carry_over(self, is_after_step: bool) -> None:
-        """For a move. A variable that cannot be loaded stays stale."""
-        now = self._read()
-        for key in (it for it in self.stale if it in now and self._noted[it].value):
-            if now[key] == self._first[key] and is_after_step != self._cannot_catch_up(key):
-                with suppress(AttributeError, TypeError):
-                    _load(
-                        self._watched[key],
-                        from_bytes(np.frombuffer(self._noted[key].value, np.uint8)),
-                    )
+        """For a move. Objects cannot be taken over, and are given up with a warning."""
+        lost = [it for it in self.stale if not (is_after_step or self._noted[it].value)]
+        if missed := [it for it in lost if it in self._carried]:
+            log.warning(LEFT_BEHIND, self._name(missed))
+        now, self.stale = self._read(), tuple(it for it in self.stale if it not in lost)
+        for key in (it for it in self.stale if it in now and it in self._noted):
+            if now[key] == self._first[key] and is_after_step != (key in self._carried):
+                with skipping_odd_objects():
+                    _load(self._watched[key], self._noted[key].value)
         if not is_after_step:
-            now = self._read()
-            self.stale = tuple(
-                it for it in self.stale if it in now and now[it][0] != self._noted[it][0]
-            )
+            self.stale = self._stale_in(self._read(), self.stale)
+
+    def _stale_in(self, now: Noted, keys: Iterable[str]) -> tuple[str, ...]:
+        both = (it for it in keys if it in now and it in self._noted)
+        return tuple(it for it in both if now[it].digest != self._noted[it].digest)
 
     def refusal(self, step: int, rank: int) -> str:
         """Rule 1. Empty if the resumed step may be made."""
@@ -109,8 +116,8 @@ class Variables:
         for key, it in now.items():
             if key in new or (key in self._noted and self._noted[key].digest != it.digest):
                 self._noted[key] = it._replace(value=_pickled(self._values[key]))
+        lost = [it for it in new if it in self._lasting and not isinstance(self._values[it], bool)]
         self._values.clear()
-        lost = list(filter(self._cannot_catch_up, new))
         return digests, ADVICE.format(names=self._name(lost)) if lost else ""
 
     def _cannot_catch_up(self, key: str) -> bool:
@@ -146,12 +153,12 @@ def _pickled(it: Any) -> bytes:
         if isinstance(it, Tensor | np.ndarray):
             return depth < MOST_DEPTH and np.prod(it.shape) <= MOST_ELEMENTS and it.dtype != object
         if not isinstance(it, CONTAINERS):
-            return it is None or isinstance(it, Number | str | np.generic)
+            return it is None or isinstance(it, Number | str | PurePath | np.generic)
         items = iter(it.values() if isinstance(it, dict) else it)
-        if len(it) > MOST_ITEMS:  # tensors would take too long to pickle
-            is_flat = not isinstance(first := next(items), CONTAINERS)
-            return len(it) <= MOST_KEPT_ITEMS // (1 if is_flat else 16) and is_data(
-                first, MOST_DEPTH
+        if len(it) > MOST_ITEMS:  # all else takes longer to pickle than a number does
+            is_flat = isinstance(first := next(items), Number | str)
+            return len(it) <= MOST_KEPT_ITEMS // (1 if is_flat else 32) and is_data(
+                first, depth + 1
             )
         return depth <= MOST_DEPTH and all(is_data(each, depth + 1) for each in items)
 
@@ -160,9 +167,9 @@ def _pickled(it: Any) -> bytes:
     return b""
 
 
-def _load(place: Place, value: Any) -> None:
+def _load(place: Place, pickled: bytes) -> None:
     """In place where it can, since the value may have other names."""
-    scopes = read_scopes()
+    scopes, value = read_scopes(), from_bytes(np.frombuffer(pickled, np.uint8))
     old = place.slot.get(scopes)
     if isinstance(old, Tensor) and isinstance(value, Tensor):
         values.fill(old, value)
@@ -190,7 +197,7 @@ def _is_reading(it: object, windows: list[tuple[float, float]]) -> bool:
 
 def _plain(it: Any, numbers: list[object], depth: int) -> Any:
     """What is compared of a value. That is None for any object. It collects the `numbers` in it."""
-    if isinstance(it, str | bool):
+    if isinstance(it, str | bool | PurePath):
         return str(it)
     if isinstance(it, Tensor | np.ndarray):
         numbers.append(it)
@@ -203,10 +210,11 @@ def _plain(it: Any, numbers: list[object], depth: int) -> Any:
         return repr(it)
     if isinstance(it, CONTAINERS) and depth < MOST_DEPTH:
         if len(it) > MOST_ITEMS:
-            numbers.append(it)
-            return len(it)
+            sample = next(iter(it.values() if isinstance(it, dict) else it))
+            return None if _plain(sample, numbers, depth + 1) is None else len(it)
         with suppress(RuntimeError):  # another thread has changed it meanwhile
             items = list(it.items() if isinstance(it, dict) else it)
             found = [_plain(each, numbers, depth + 1) for each in items]
-            return sorted(found, key=repr) if isinstance(it, set | frozenset) else found
+            if any(each is not None for each in found):  # not just handles, such as futures
+                return sorted(found, key=repr) if isinstance(it, set | frozenset) else found
     return None
