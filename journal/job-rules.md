@@ -26,14 +26,14 @@ The hard case is to tell `best = inf` from the manual's own `added = False`. Bot
 | Compare all of them after the repeated step | The reviewer tried it. The step has overwritten the best checkpoint by then |
 | Stop before the step for any of them | It ends every program that follows the manual's rule 1 |
 | Decide by type: floats before, flags after | Not built. A count of correct answers and an epoch's number are both integers |
-| Decide by what the bytecode does with the variable | Chosen. One that the loop adds to, or ranks a value by, cannot catch up. All others are compared after the step |
+| Decide by what the bytecode does with the variable | Chosen. One that the loop adds to, or ranks a value by, cannot catch up. All others are compared after the step, and get their saved value if the step has left them wrong |
 
 Two guesses were wrong. A variable that is compared with the step's number counted as derived, which took in `score(step) < best`; now only plain arithmetic on the step does.
 And any number between a clock's first and present reading counted as a time. A process id fell into that range of the host's uptime in mid-run, seemed to change, and stopped a correct job.
 Now a variable counts as a time only once it has changed to a reading from the last step.
 
 A move is a resume too, and would have stopped a healthy job for its running loss. To refuse the move would leave a drain waiting for ever. So a moved worker takes plain values over, and the check follows as usual.
-After a failure they are not loaded: the search is a net with holes, and a program that came to rely on it would lose state without a word where it has one.
+After a failure the carried numbers are not loaded: the search is a net with holes, and a program that came to rely on it would lose state without a word where it has one.
 
 ## The verdict
 

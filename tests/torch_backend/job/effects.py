@@ -207,6 +207,19 @@ def is_signalled_before_it_restores():
             pass
 
 
+def works_on_after_its_handler(job):
+    signal.signal(signal.SIGUSR1, lambda *_: path("handled").touch())
+    for step in count(job):
+        if strike(step, 6):
+            os.kill(run.supervisor, signal.SIGUSR1)
+            time.sleep(25)
+            say("awaited")
+        elif step == 6 and dist.get_rank() == 1 and is_first_time("crash"):
+            while not path("handled").exists():
+                time.sleep(0.01)
+            os.kill(os.getpid(), signal.SIGKILL)
+
+
 def fails_again_in_its_setup(job):
     try:
         if job.step and strike(0, 0):

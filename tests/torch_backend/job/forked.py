@@ -65,6 +65,25 @@ def asks_over_a_socket():
             assert ours.recv(1)[0] == step
 
 
+def greets_over_a_socket_in_its_setup():
+    ours, _theirs = socket.socketpair()
+    try:
+        with Job() as job:
+            ours.send(b"hello")
+            for _ in count(job):
+                pass
+    except InputError:
+        say("saved")
+
+
+def logs_over_a_connection():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        log = socket.create_connection(server.getsockname())
+        with Job() as job:
+            for _ in count(job):
+                log.sendall(b"a step")
+
+
 def holds_locks():
     locks = multiprocessing.Lock(), multiprocessing.RLock(), multiprocessing.Semaphore()
     queue = multiprocessing.SimpleQueue()
@@ -86,6 +105,14 @@ def writes_files():
             for step in count(job, trial_steps=[4]):
                 assert data.read(1)[0] == step
     say("log", (run.folder / "log").read_text())
+
+
+def shares_memory_through_files():
+    torch.multiprocessing.set_sharing_strategy("file_system")
+    torch.ones(1).share_memory_()
+    with Job() as job:
+        for _ in count(job):
+            torch.ones(1).share_memory_()
 
 
 def starts_processes():
@@ -125,6 +152,7 @@ def starts_a_native_thread():
 def has_harmless_threads_and_an_old_openmp():
     load_library("libgomp-old.so.1", "int has_no_pause;")
     load_library("libarrow.so", POOL).start()
+    load_library("librenewing.so", POOL + "void note(void) { pthread_atfork(0, 0, 0); }").start()
     torch.set_num_threads(2)
     torch.ones(1 << 20).exp()
     with Job() as job:

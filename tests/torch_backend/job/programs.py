@@ -360,6 +360,13 @@ def loses_both_copies(job):
     say("again", is_again)
 
 
+def names_a_shard_on_one_rank(job):
+    total = torch.zeros(1)
+    sharded = {"copy": torch.zeros(1)} if dist.get_rank() == 0 else {}
+    for step in job.steps(STEPS, replicated={"total": total}, sharded=sharded):
+        report(step, total.add_(step))
+
+
 def names_only_replicas(job):
     """Each rank's generator is its own. Two hosts that keep each other's shards are lost."""
     total = torch.zeros(2)

@@ -24,6 +24,7 @@ WITH_NONE = (
     "saves_for_longer_than_its_timeout:own",
     "is_signalled_in_a_recovery:own:crash=5",
     "is_signalled_before_it_restores:own",
+    "works_on_after_its_handler:job",
     "fails_again_in_its_setup:job:crash=5",
     "writes_a_file_as_a_peer_crashes:job",
     "saves_and_exits_on_sigterm:own",
@@ -137,6 +138,10 @@ def test_a_handler_runs_only_on_the_trained_state(ran):
 
 def test_a_handler_waits_for_the_checkpoint_that_a_launch_begins_with(ran):
     assert ran["is_signalled_before_it_restores:own"].lines("saved") == ["3", "3"]
+
+
+def test_a_handled_signal_does_not_make_a_resume_wait_for_the_whole_step(ran):
+    assert not ended_well(ran, "works_on_after_its_handler:job").lines("awaited")
 
 
 def test_no_except_sees_a_call_fail_before_the_state_is_loaded(ran):

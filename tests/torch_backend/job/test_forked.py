@@ -9,8 +9,11 @@ pytestmark = MARKS
 CASES = (
     "asks_a_manager:own",
     "asks_over_a_socket:own",
+    "greets_over_a_socket_in_its_setup:own:crash=7",
+    "logs_over_a_connection:own:crash=7",
     "holds_locks:own",
     "writes_files:own:crash=7",
+    "shares_memory_through_files:own:crash=7",
     "starts_processes:own:crash=7",
     "starts_a_native_thread:own",
     "has_harmless_threads_and_an_old_openmp:own:crash=7",
@@ -26,7 +29,14 @@ def ran(bed, tmp_path_factory):
 
 @pytest.mark.parametrize(
     "case",
-    ["asks_a_manager", "holds_locks", "writes_files", "has_harmless_threads_and_an_old_openmp"],
+    [
+        "asks_a_manager",
+        "logs_over_a_connection",
+        "shares_memory_through_files",
+        "holds_locks",
+        "writes_files",
+        "has_harmless_threads_and_an_old_openmp",
+    ],
 )
 def test_a_resumed_program_finds_it_as_it_was(ran, case):
     assert_same_bits(ran[case], ran["ordinary"])
@@ -37,6 +47,11 @@ def test_a_resumed_program_finds_it_as_it_was(ran, case):
 def test_a_connection_that_may_hold_an_old_answer_is_refused(ran):
     (error,) = ran["asks_over_a_socket"].errors
     assert error.startswith("InputError") and "connection or a pipe from before Job()" in error
+
+
+def test_that_refusal_reaches_no_except_before_the_state_is_loaded(ran):
+    output = ran["greets_over_a_socket_in_its_setup"]
+    assert output.codes == [1] and not output.lines("saved") and "before Job()" in output.text
 
 
 def test_what_was_buffered_before_the_job_is_written_once(ran):

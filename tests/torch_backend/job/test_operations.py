@@ -150,6 +150,12 @@ def test_a_move_repeats_no_step(moved):
     assert made and len(made) == len(set(made)), "steps were repeated" if made else moved
 
 
+def test_one_rank_alone_may_name_a_shard(bed, tmp_path):
+    names = [f"programs:names_a_shard_on_one_rank:{way}" for way in ("plain", "job:crash=5")]
+    plain, struck = launch(bed, tmp_path, names, ranks=3).values()
+    assert_same_bits(struck, plain)
+
+
 def test_a_job_of_replicas_outlives_two_hosts_that_keep_each_others_shards(bed, tmp_path):
     names = [f"programs:names_only_replicas:{way}" for way in ("plain", "job")]
     plain, struck = launch(bed, tmp_path, names, ranks=4, spares=2).values()

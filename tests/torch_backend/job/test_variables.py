@@ -17,7 +17,7 @@ from timeweave.client.torch.job.variables import Variables  # noqa: E402
 
 RESUME, LOSSES = 6, [5.5, 3.5, 1.5, 2.5, 4.5, 6.5, 7.5, 8.5]
 BEFORE, AFTER, NEVER = "before its step", "after its step", "never"
-EXPECTED = {}
+EXPECTED, NAMED = {}, []
 
 
 def verdict(loop, unchecked=(), is_moved=False):
@@ -26,16 +26,16 @@ def verdict(loop, unchecked=(), is_moved=False):
 
     def steps(first):
         variables = Variables(noted := dict(seen.noted))
-        variables.find([seen], unchecked, is_step_read=True)
+        variables.find([seen, *NAMED], unchecked, is_step_read=True)
         if first and is_moved:
-            variables.carry_over(is_after_step=False)
+            variables.take_along()
         seen.refusal, seen.stale = variables.refusal(first, 0), variables.stale
         for number in range(first, RESUME + 1):
             if number == RESUME:
                 seen.noted = dict(noted)
             yield number
-            if first and is_moved:
-                variables.carry_over(is_after_step=True)
+            if first:
+                variables.catch_up(lambda now: [k for k, it in now if it != seen.digests[0][k]])
             digests, advice = variables.update()
             seen.advice += advice
         seen.digests.append(dict(digests))
@@ -257,12 +257,58 @@ def calls_next_itself(steps, _):
         total += step
 
 
-@stopped(AFTER, "is_frozen")
+@stopped(NEVER)
 def flag_that_one_step_sets(steps, _):
     is_frozen = False
     for step in steps:
         if step == 2 and not is_frozen:
             is_frozen = True
+
+
+@stopped(NEVER)
+def prints_a_score_that_is_seldom_new(steps, _):
+    score = None
+    for step in steps:
+        if step % 5 == 0:
+            score = LOSSES[step]
+        repr(score)
+
+
+@stopped(BEFORE, "`callbacks[0].best`")
+def callbacks_in_a_list(steps, _):
+    callbacks = [Stopping()]
+    for step in steps:
+        for callback in callbacks:
+            callback(LOSSES[step])
+
+
+class Wrapper(Stopping):
+    def state_dict(self):
+        return self.waited
+
+
+@stopped(BEFORE, "the variable `wrapper.best` of")
+def named_object_that_saves_only_a_part(steps, _):
+    NAMED[:] = [wrapper := Wrapper()]
+    for step in steps:
+        wrapper(LOSSES[step])
+
+
+@stopped(NEVER)
+def sets_its_first_value_again(steps, _):
+    is_odd = False
+    for step in steps:
+        repr(is_odd)
+        is_odd = step % 2 == 1
+
+
+@stopped(BEFORE, "`best`")
+def passes_the_time_to_its_score(steps, _):
+    best = 9.0
+    for step in steps:
+        loss = min(LOSSES[step], time.time())
+        if loss < best:
+            best = loss
 
 
 @stopped(NEVER)
@@ -307,12 +353,15 @@ def writes_before_it_reads(steps, _):
 
 @stopped(NEVER)
 def times_itself(steps, _):
+    due_s = 0.0
     last_s, spent_s, stamp, stamps = time.monotonic(), 0.0, 0, []
     for _ in steps:
         spent_s += time.monotonic() - last_s
         now_s, now = time.monotonic(), time.time_ns()
         repr((now_s - last_s > 1, now - stamp > 1))
         last_s, stamp = now_s, now
+        if now_s >= due_s:
+            due_s = now_s + 1000
         stamps.append(now_s)
 
 

@@ -18,7 +18,7 @@ import socket
 import stat
 import struct
 import sys
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from multiprocessing import process, util
 from multiprocessing.managers import BaseProxy
@@ -31,12 +31,15 @@ from timeweave.errors import InputError
 
 LOCK_S = 10.0  # for which another process may hold a lock, before a dead worker is taken to have it
 TCP_COUNTS = struct.Struct("120x2Q")  # in `tcp_info`: the bytes acknowledged, and those received
+OPENING = 1  # what a connection's opening counts for among the first
 BUFFERED = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom
 BROKEN = errno.EPIPE, errno.ENOTCONN, errno.EBADF  # the errors of a `_dead_end`
 CUT = (
     "a resumed program cannot use a connection or a pipe from before Job(), since the killed "
     "worker may have left it in mid-request ({names}): open it inside the Job"
 )
+
+Traffic = tuple[int, ...] | None
 
 
 class Inherited:
@@ -55,7 +58,7 @@ class Inherited:
         parent = multiprocessing.parent_process()
         self._is_alone = not (parent or _has_children())
         self._offsets: dict[int, int] = {}
-        self._streams: dict[int, object] = {}  # with what shows whether each has been used
+        self._streams: dict[int, Traffic] = {}  # with what shows whether each has been used
         ends: dict[tuple[int, int], list[int]] = {}  # of pipes, by inode and access mode
         for descriptor in map(int, os.listdir("/proc/self/fd")):
             with suppress(OSError):
@@ -84,8 +87,16 @@ class Inherited:
             self._streams.pop(other.sentinel, None)
         self._cut: list[str] = []
 
-    def renew(self, is_first: bool, is_trial: bool) -> None:
-        """In each new worker. Raises InputError for a lock that cannot be freed."""
+    def find_one_way(self) -> list[int]:
+        """The connections that have been written to and have never answered, as a log's does."""
+        counted = ((it, _traffic(it)) for it, first in self._streams.items() if first)
+        return [it for it, now in counted if now and now[0] > OPENING and not now[1]]
+
+    def renew(self, is_first: bool, is_trial: bool, one_way: Collection[int]) -> None:
+        """In each new worker. Raises InputError for a lock that cannot be freed.
+
+        `one_way` is what `find_one_way` gave when the worker's image was made.
+        """
         for descriptor, offset in self._offsets.items():
             with suppress(OSError):  # forks share an offset, unless each opens the file itself
                 flags = fcntl.fcntl(descriptor, fcntl.F_GETFL) & ~os.O_TMPFILE & ~os.O_NOFOLLOW
@@ -101,8 +112,9 @@ class Inherited:
             ):
                 os.set_blocking(end, blocks)
                 _replace(descriptors, end)
+        silent = set(one_way).intersection(self.find_one_way())
         for descriptor, traffic in self._streams.items():
-            if traffic is None or traffic != _traffic(descriptor):
+            if descriptor not in silent and (traffic is None or traffic != _traffic(descriptor)):
                 self._cut.append(_name(descriptor))
                 _replace([descriptor], _dead_end(descriptor))
         for lock, value in () if is_trial else self._locks.items():
@@ -113,7 +125,7 @@ class Inherited:
         """The likely cause of a resumed program's error, if that is a connection that was cut."""
         cause: BaseException | None = error
         while self._cut and cause:
-            if isinstance(cause, OSError) and cause.errno in BROKEN:
+            if any(os.strerror(it) in str(cause) for it in BROKEN):  # a library may only quote it
                 return InputError(CUT.format(names=", ".join(self._cut)))
             cause = cause.__context__
         return None
@@ -188,13 +200,18 @@ def _borrowed(descriptor: int) -> Iterator[socket.socket]:
 
 
 def _is_stream(descriptor: int) -> bool:
-    """Raises OSError unless it is connected. The pair by which an event loop wakes is not one."""
+    """Raises OSError unless it is connected. Two kinds hold no answers, and do not count:
+
+    the pair by which an event loop wakes, and PyTorch's to the manager of its shared memory.
+    """
     with _borrowed(descriptor) as it:
+        if "torch-shm-dir" in str(it.getpeername()):
+            return False
         is_pair = not (it.getpeername() or it.getsockname())
         return it.type == socket.SOCK_STREAM and not (is_pair and not os.get_blocking(descriptor))
 
 
-def _traffic(descriptor: int) -> object:
+def _traffic(descriptor: int) -> Traffic:
     """It changes with any use of a connection. None if the kernel keeps no count."""
     with suppress(OSError, struct.error), _borrowed(descriptor) as it:
         return TCP_COUNTS.unpack(

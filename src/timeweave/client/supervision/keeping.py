@@ -26,13 +26,14 @@ class Images(Shards):
         self.shards = np.zeros((SECTIONS, group._identity.size), np.int64)  # by section and rank
         self._stop_worker, self._arrival_timeout_s = stop_worker, group.arrival_timeout_s
         self._own = image[-1]
+        self._has_shards = False  # some rank has named one, as all have learnt in this generation
         state.sections = [_Bytes(n, it, self.shards[n]) for n, it in enumerate(image)]
         super().__init__(state, from_floor=True)
 
     def recover(self, restore: Restore | None, steps: int) -> None:
         self._stop_worker(even_if_closed=True)
         self.group.arrival_timeout_s = self._arrival_timeout_s
-        shards = np.empty_like(self.shards)
+        shards, self._has_shards = np.empty_like(self.shards), False
         self.group.all_reduce(shards, self.shards, op="max")  # a spare has had no worker to ask
         self.shards[:] = shards
         super().recover(restore, steps)
@@ -48,12 +49,14 @@ class Images(Shards):
     def _copy_everywhere(self) -> bool:
         """Whether every rank now has every rank's own section."""
         group, shelf, number = self.group, self._shelves[-1], self.state.number
-        if not (2 < group.size <= EVERYWHERE_RANKS and self._names_only_replicas):
+        if self._has_shards or self.shards[:-1].any() or not 2 < group.size <= EVERYWHERE_RANKS:
             return False
         self.keep()
         own = shelf.own_at(number)
-        sizes_bytes = gather(group, np.array([len(own.data)]))[:, 0].tolist()
-        if max(sizes_bytes) * group.size > EVERYWHERE_BYTES:
+        is_named = any(it.name[0] in "'\"" for it in self._own.read())  # the Job's have no quotes
+        sizes_bytes, are_named = gather(group, np.array([len(own.data), is_named])).T.tolist()
+        self._has_shards = any(are_named)
+        if self._has_shards or max(sizes_bytes) * group.size > EVERYWHERE_BYTES:
             return False
         table = gather(group, np.pad(own.data, (0, max(sizes_bytes) - len(own.data))))
         for rank, size_bytes in enumerate(sizes_bytes):
@@ -62,12 +65,6 @@ class Images(Shards):
                 image.label = own.label._replace(shard=rank, size_bytes=size_bytes)
                 shelf.images.append(image)
         return True
-
-    @property
-    def _names_only_replicas(self) -> bool:
-        """A named thing's entry has its name in quotes."""
-        is_named = any(it.name[0] in "'\"" for it in self._own.read())
-        return not (is_named or self.shards[:-1].any())
 
     def end_generation(self) -> None:
         self._stop_worker()

@@ -117,6 +117,11 @@ class Relay:
         self._catch_up()
         return any(not LOADING < it.last < step for it in self._got)
 
+    @property
+    def asks_to_end(self) -> bool:
+        """Then there may be no next worker, and this one's last save is the only one."""
+        return any(it.number in ENDING for it in self._got)
+
     def let_arrive(self) -> None:
         """Returns once the worker has got every signal."""
         latest_s = max((it.at_s for it in self._got), default=-inf)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ctypes
+import mmap
 import os
 import re
 import struct
@@ -22,7 +23,7 @@ SYSTEM = re.compile(r"lib(c|pthread|stdc\+\+|c\+\+|gcc_s)[.-]|ld-")
 # These start their pools again in a fork, or do without them. So does `tokenizers`, if told to.
 HARMLESS = re.compile(
     r"blas|blis|mkl|libi?omp|tbb|workqueue|arrow|jemalloc|mimalloc|libtorch|cuda|tokenizers"
-    r"|cv2|polars-ooc"
+    r"|cv2|polars-ooc|hf_xet"
 )
 TORCHS_POOL = "PTThreadPool"  # for `torch.jit.fork`, and the only one of its pools that does not
 
@@ -62,7 +63,18 @@ def _end_openmp_threads() -> None:
 
 
 def _is_harmless(name: str, stack: str) -> bool:
-    return bool(HARMLESS.search(f"{name} {stack}")) and TORCHS_POOL not in name
+    """A pool with no name is trusted if its library has a handler for forks, as scipy's has."""
+    if HARMLESS.search(f"{name} {stack}"):
+        return TORCHS_POOL not in name
+    return bool(name) and not name.endswith(")") and _handles_forks(name)
+
+
+def _handles_forks(library: str) -> bool:
+    with suppress(OSError, ValueError, StopIteration), open("/proc/self/maps") as maps:
+        paths = (line.split(maxsplit=5)[-1].strip() for line in maps)
+        with open(next(it for it in paths if it.endswith(f"/{library}")), "rb") as file:
+            return mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ).find(b"_atfork\0") >= 0
+    return False
 
 
 def _native_threads() -> list[tuple[str, str]]:

@@ -27,8 +27,8 @@ RESTARTED = (
 )
 UNREPEATABLE = (
     "a resume at step %d cannot be checked for unnamed state: %s came out differently, which "
-    "chance, the clock, a signal or a move may explain. Seed all generators, keep the time out of "
-    "the state, and name what lasts"
+    "chance, the clock, a signal or an unnamed variable may explain. Seed all generators, keep the "
+    "time out of the state, and name what lasts"
 )
 OTHER_MACHINE = "the processor or the number of threads has changed for {ranks}"
 OTHER_BITS = (

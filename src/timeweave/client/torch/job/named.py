@@ -75,7 +75,9 @@ class NamedState:
 
     def things(self) -> list[Any]:
         """The objects that are named, and those whose `state_dict`s they include."""
-        return [*self._named.values(), *self._reached.values()]
+        things = [*self._named.values(), *self._reached.values()]
+        groups = [vars(it).get("param_groups", []) for it in things if isinstance(it, Optimizer)]
+        return things + groups + [it for each in groups for it in each]
 
     def _own_tensors(self, modules: list[nn.Module]) -> list[Tensor]:
         """Those in the state that belong to no module, and can have a gradient.

@@ -86,6 +86,23 @@ class Item:
 
 
 @dataclass
+class Member:
+    """An item of a list, a tuple or a dict, which the loop may reach by any means."""
+
+    holder: Slot
+    index: Any
+
+    def get(self, scopes: Scopes) -> Any:
+        it = self.holder.get(scopes)
+        if isinstance(it, dict):
+            return dict.get(it, self.index, MISSING)
+        return it[self.index] if isinstance(it, list | tuple) and self.index < len(it) else MISSING
+
+    def put(self, scopes: Scopes, value: object) -> None:
+        self.holder.get(scopes)[self.index] = value
+
+
+@dataclass
 class Attribute:
     holder: Slot
     name: str
@@ -99,7 +116,7 @@ class Attribute:
         setattr(self.holder.get(scopes), self.name, value)
 
 
-Slot = Local | Global | Cell | Item | Attribute
+Slot = Local | Global | Cell | Item | Member | Attribute
 
 
 @dataclass

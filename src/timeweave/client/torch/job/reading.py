@@ -12,6 +12,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, fields
 from functools import cache
+from itertools import count, takewhile
 from types import CodeType
 from typing import NamedTuple
 
@@ -26,6 +27,7 @@ RESETTING = frozenset({".clear", ".zero_", ".fill_", ".copy_"})
 ORDERS = "<", "<=", ">", ">="
 NO_NEXT = "RETURN_", "RAISE_", "RERAISE", "JUMP_FORWARD", "JUMP_BACKWARD"
 ENDS_STATEMENT = (*NO_NEXT, "POP_TOP", "POP_JUMP", "JUMP", "FOR_ITER", "STORE_")
+BEFORE_CALL = "PRECALL", "PUSH_NULL"
 SCOPES = "_FAST", "_NAME", "_GLOBAL", "_DEREF"
 
 
@@ -168,14 +170,31 @@ class _Flow:
         for at, names in stored.items():
             for name in self._names(at, is_store=False):
                 uses.loaded.add(name)
-                if name in CLOCKS:
-                    uses.timed.update(self._names(self._end_of_statement(at), is_store=True))
                 if name not in names:
                     uses.exposed.add(name)
                     self._classify(at, name, counters, uses)
+        uses.timed = self._timed(sorted(stored))
         if head in stored:
             uses.derived |= stored[head] - uses.exposed
         return uses
+
+    def _timed(self, places: list[int]) -> set[str]:
+        """The names that are stored from nothing but clocks and arithmetic, or from such names."""
+        timed = set[str]()
+        for at in places:
+            if self._kind(at).startswith("STORE_") and not self._kind(at - 1).startswith("STORE_"):
+                earlier = range(at - 1, -1, -1)
+                start = next((it for it in earlier if self._kind(it).startswith(ENDS_STATEMENT)), 0)
+                calls = [it for it in range(start, at) if self._kind(it) == "CALL"]
+                names = [name for it in range(start + 1, at) for name in self._names(it, False)]
+                if all(map(self._calls_clock, calls)) and (calls or timed.intersection(names)):
+                    stores = takewhile(lambda it: self._kind(it).startswith("STORE_"), count(at))
+                    timed.update(name for it in stores for name in self._names(it, is_store=True))
+        return timed
+
+    def _calls_clock(self, call: int) -> bool:
+        before = (it for it in range(call - 1, -1, -1) if self._kind(it) not in BEFORE_CALL)
+        return bool(CLOCKS.intersection(self._names(next(before, 0), is_store=False)))
 
     def effect(
         self,

@@ -20,6 +20,7 @@ from torch import Tensor, nn
 from torch.utils.data.dataloader import _BaseDataLoaderIter
 
 from timeweave.client.torch.job import reading
+from timeweave.client.torch.job.layers import PLAIN
 from timeweave.client.torch.job.places import (
     MISSING,
     Attribute,
@@ -27,6 +28,7 @@ from timeweave.client.torch.job.places import (
     Global,
     Item,
     Local,
+    Member,
     Place,
     is_own,
     own_frames,
@@ -37,6 +39,8 @@ from timeweave.client.torch.job.places import (
 MOST_ITEMS = 64  # of a container. A larger one counts only by its length, which is cheap
 MOST_DEPTH = 6  # of objects within objects
 CALLED = {f".{it}" for it in ("__call__", "__next__", "__iter__", "__getitem__", "__enter__")}
+STATE_METHODS = "state_dict", "load_state_dict"
+WHOLESALE = {"__dict__", "vars", "asdict", "setattr"}  # by which those may save every attribute
 CONTAINERS = list, tuple, deque, set, frozenset, dict
 
 
@@ -44,7 +48,8 @@ class Search:
     """Follows the names that the loop uses into the program's own functions and objects."""
 
     def __init__(self, named: Collection[Any], unchecked: Collection[str]) -> None:
-        self._seen = {id(it): it for it in named}
+        self._named = {id(it) for it in named}
+        self._seen = {id(it): it for it in named if not _is_programs(it)}
         self._unchecked = {_words(it) for it in unchecked}
         self._parts = reading.Uses(loaded=set(CALLED))  # of attributes and keys, wherever they are
         self._shared: dict[int, reading.Uses] = {}  # by the id of a module's globals
@@ -133,15 +138,24 @@ class Search:
             self.places += [place] * place.is_carried  # or a call may be filling it just now
         elif isinstance(it, dict) and place.depth < MOST_DEPTH and not place.is_carried:
             self._holders.append((place, it, set()))
+            self._visit_members(it, place)
         elif isinstance(it, CONTAINERS):
             self.places.append(place)
-            for function in it if len(it) <= MOST_ITEMS else ():
-                self._visit_code(function, place)
+            self._visit_members(it, place)
         elif not self._visit_code(it, place) and _is_iterator(it):
             self._iterators.append(place.label)
 
+    def _visit_members(self, container: Any, place: Place) -> None:
+        """Those that are the program's functions or objects, such as callbacks."""
+        if len(container) <= MOST_ITEMS and place.depth < MOST_DEPTH:
+            pairs = container.items() if isinstance(container, dict) else enumerate(container)
+            for index, it in list(pairs):
+                if callable(it) or _is_programs(it):
+                    label, slot = f"{place.label}[{index!r}]", Member(place.slot, index)
+                    self._visit(Place(place.scope, label, "", slot, place.uses, place.depth + 1))
+
     def _note_callee(self, name: str, function: Any) -> None:
-        if type(function) is FunctionType and is_own(function.__globals__):
+        if name and type(function) is FunctionType and is_own(function.__globals__):
             self._callees.setdefault(name, set()).add(function.__code__)
 
     def _visit_code(self, it: Any, place: Place) -> bool:
@@ -155,19 +169,33 @@ class Search:
                 self._functions.add(it)
                 self._follow_function(it)
             return True
-        kind = it if isinstance(it, type) else type(it)
-        module = it if isinstance(it, ModuleType) else sys.modules.get(kind.__module__)
-        is_bag = kind is SimpleNamespace or kind.__module__ == "argparse"
-        is_programs = is_bag or (module is not None and is_own(module.__dict__))
-        is_named = isinstance(it, nn.Module) or id(getattr(it, "__dict__", 0)) in self._seen
-        if (
-            is_programs
-            and not is_named
-            and place.depth < MOST_DEPTH
-            and place.slot.get(self._scopes) is it
-        ):
-            self._holders.append((place, it, set()))
-        return is_programs and not hasattr(kind, "__next__")
+        if not _is_programs(it):
+            return False
+        is_named_whole = id(getattr(it, "__dict__", 0)) in self._named
+        if not is_named_whole and place.depth < MOST_DEPTH and place.slot.get(self._scopes) is it:
+            self._holders.append((place, it, _saved_parts(it) if id(it) in self._named else set()))
+        return not hasattr(type(it), "__next__")
+
+
+def _is_programs(it: Any) -> bool:
+    """Whether it is one of the program's modules or classes, or an object of such a class."""
+    if issubclass(type(it), CONTAINERS):
+        return False
+    kind = it if issubclass(type(it), type) else type(it)
+    module = it if issubclass(type(it), ModuleType) else sys.modules.get(kind.__module__)
+    is_bag = kind is SimpleNamespace or kind.__module__ == "argparse"
+    return is_bag or (module is not None and is_own(module.__dict__))
+
+
+def _saved_parts(named: Any) -> set[str]:
+    """The attributes that a named object's state seems to include."""
+    parts = getattr(named, "__dict__", {})
+    if isinstance(named, nn.Module):
+        return {f".{k}" for k, it in parts.items() if k[0] != "_" and isinstance(it, PLAIN)}
+    methods = (vars(it).get(k) for it in type(named).__mro__ for k in STATE_METHODS)
+    codes = [it.__code__ for it in methods if type(it) is FunctionType]
+    names = set[str]().union(*map(reading.names_in, codes))
+    return {f".{it}" for it in (parts if names & WHOLESALE or not codes else names)}
 
 
 def is_variable(label: object) -> bool:

@@ -1,4 +1,4 @@
-"""The program's own variables, which a `Job` compares but does not load after a failure.
+"""The program's own variables, which a resume must not lose without a word.
 
 A variable is *watched* if it exists when the loop begins, and a step may read it before writing it.
 Each image notes the digests of those that the steps have changed. A resumed worker in which one has
@@ -6,11 +6,11 @@ another value is *stale* in it:
 
 1. A number that the loop adds to or ranks by, such as a running loss or a best score, can never
    catch up. The job stops before the step, which might overwrite the best checkpoint.
-2. Anything else may be a flag by which the loop catches up. It is compared after the step.
+2. Anything else may be a flag by which the loop catches up, so loading it first could let the flag
+   come back without the hook that it stands for. It is loaded after the step, if the step has left
+   it alone, and is then compared.
 
-Loading them would hide a mistake that this search cannot always see, and would let a flag come back
-without the hook that it stands for. But a move must not stop a healthy job. So a moved worker takes
-over the numbers before the step, and after it whatever else the step has left stale.
+A move must not stop a healthy job. So a moved worker loads the numbers of rule 1 too.
 """
 
 from __future__ import annotations
@@ -18,14 +18,14 @@ from __future__ import annotations
 import logging
 import time
 from collections import deque
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Container, Iterable
 from contextlib import suppress
 from numbers import Number
 from pathlib import PurePath
 from typing import Any, NamedTuple
 
 import numpy as np
-from torch import Tensor
+from torch import Tensor, nn
 from torch.utils.data import DataLoader
 
 from timeweave.client.elastic.recovery import digest_of
@@ -44,7 +44,7 @@ REMEDY = (
 )
 LOST = "a resume at step {step} would lose {names} of rank {rank}, which the loop reads. " + REMEDY
 ADVICE = (
-    "the loop has changed {names}, which a resume would lose. The job would then stop, unless the "
+    "the loop has changed {names}, which a resume would lose. The job may then stop, unless the "
     "program sets the same value again. " + REMEDY
 )
 LEFT_BEHIND = "a move cannot take %s along, which starts again"
@@ -59,6 +59,7 @@ class Note(NamedTuple):
 
 
 Noted = dict[str, Note]  # by key
+Digests = tuple[tuple[str, int], ...]
 
 
 class Variables:
@@ -68,6 +69,7 @@ class Variables:
         self._noted, self._first = noted, Noted()
         self._watched: dict[str, Place] = {}
         self._carried, self._lasting = set[str](), set[str]()
+        self._named: dict[int, Any] = {}
         self._values: dict[str, Any] = {}  # as last read
         self._read_s = [clock() for clock in CLOCKS]
         self.stale: tuple[str, ...] = ()
@@ -75,6 +77,7 @@ class Variables:
 
     def find(self, named: Collection[Any], unchecked: Collection[str], is_step_read: bool) -> None:
         """Call it from the loop's first turn."""
+        self._named = {id(it): it for it in named}
         search = Search(named, unchecked)
         self._watched = {it.key: it for it in search.places if it.is_read}
         self._carried, self._lasting = search.carried, search.lasting
@@ -86,18 +89,28 @@ class Variables:
         if not (is_step_read or any(isinstance(it, DataLoader) for it in named)):
             self.restarted = search.name_iterator()
 
-    def carry_over(self, is_after_step: bool) -> None:
-        """For a move. Objects cannot be taken over, and are given up with a warning."""
-        lost = [it for it in self.stale if not (is_after_step or self._noted[it].value)]
-        if missed := [it for it in lost if it in self._carried]:
-            log.warning(LEFT_BEHIND, self._name(missed))
-        now, self.stale = self._read(), tuple(it for it in self.stale if it not in lost)
-        for key in (it for it in self.stale if it in now and it in self._noted):
-            if now[key] == self._first[key] and is_after_step != (key in self._carried):
-                with skipping_odd_objects():
-                    _load(self._watched[key], self._noted[key].value)
-        if not is_after_step:
-            self.stale = self._stale_in(self._read(), self.stale)
+    def take_along(self) -> None:
+        """For a move, before its first step. Objects cannot be loaded, and are given up."""
+        carried = [it for it in self.stale if it in self._carried]
+        self._load(carried)
+        self.stale = self._stale_in(self._read(), self.stale)
+        if lost := [it for it in carried if it in self.stale]:
+            log.warning(LEFT_BEHIND, self._name(lost))
+            self.stale = tuple(it for it in self.stale if it not in lost)
+
+    def catch_up(self, find_wrong: Callable[[Digests], Collection[str]]) -> None:
+        """Rule 2, after a resumed worker's first steps. They may have set a first value again."""
+        if self.stale:
+            wrong = find_wrong(self._digests(now := self._read()))
+            self._load([it for it in self.stale if it in wrong and now.get(it) == self._first[it]])
+
+    def _digests(self, now: Noted) -> Digests:
+        return tuple((key, now.get(key, it).digest) for key, it in sorted(self._noted.items()))
+
+    def _load(self, keys: list[str]) -> None:
+        for key in (it for it in keys if it in self._noted and self._noted[it].value):
+            with skipping_odd_objects():
+                _put(self._watched[key], self._noted[key].value)
 
     def _stale_in(self, now: Noted, keys: Iterable[str]) -> tuple[str, ...]:
         both = (it for it in keys if it in now and it in self._noted)
@@ -108,10 +121,10 @@ class Variables:
         lost = [it for it in self.stale if self._cannot_catch_up(it)]
         return LOST.format(step=step, names=self._name(lost), rank=rank) if lost else ""
 
-    def update(self) -> tuple[tuple[tuple[str, int], ...], str]:
+    def update(self) -> tuple[Digests, str]:
         """For a new image. Returns the digests of those that the last one noted, and any advice."""
         now = self._read()
-        digests = tuple((key, now.get(key, it)[0]) for key, it in sorted(self._noted.items()))
+        digests = self._digests(now)
         new = [key for key, it in now.items() if key not in self._noted and it != self._first[key]]
         for key, it in now.items():
             if key in new or (key in self._noted and self._noted[key].digest != it.digest):
@@ -136,7 +149,7 @@ class Variables:
             with skipping_odd_objects():
                 if (value := place.slot.get(scopes)) is not MISSING or key not in self._first:
                     numbers: list[object] = []
-                    text = ascii(_plain(value, numbers, 0))
+                    text = ascii(_plain(value, numbers, self._named, 0))
                     found[key] = Note(digest_of(text.encode()), bool(numbers))
                     self._values[key] = value
                     is_new = found[key] != self._first.get(key, found[key])
@@ -167,7 +180,7 @@ def _pickled(it: Any) -> bytes:
     return b""
 
 
-def _load(place: Place, pickled: bytes) -> None:
+def _put(place: Place, pickled: bytes) -> None:
     """In place where it can, since the value may have other names."""
     scopes, value = read_scopes(), from_bytes(np.frombuffer(pickled, np.uint8))
     old = place.slot.get(scopes)
@@ -195,8 +208,10 @@ def _is_reading(it: object, windows: list[tuple[float, float]]) -> bool:
     )
 
 
-def _plain(it: Any, numbers: list[object], depth: int) -> Any:
+def _plain(it: Any, numbers: list[object], named: Container[int], depth: int) -> Any:
     """What is compared of a value. That is None for any object. It collects the `numbers` in it."""
+    if id(it) in named or isinstance(it, nn.Parameter):  # which are compared with the image
+        return None
     if isinstance(it, str | bool | PurePath):
         return str(it)
     if isinstance(it, Tensor | np.ndarray):
@@ -211,10 +226,10 @@ def _plain(it: Any, numbers: list[object], depth: int) -> Any:
     if isinstance(it, CONTAINERS) and depth < MOST_DEPTH:
         if len(it) > MOST_ITEMS:
             sample = next(iter(it.values() if isinstance(it, dict) else it))
-            return None if _plain(sample, numbers, depth + 1) is None else len(it)
+            return None if _plain(sample, numbers, named, depth + 1) is None else len(it)
         with suppress(RuntimeError):  # another thread has changed it meanwhile
             items = list(it.items() if isinstance(it, dict) else it)
-            found = [_plain(each, numbers, depth + 1) for each in items]
+            found = [_plain(each, numbers, named, depth + 1) for each in items]
             if any(each is not None for each in found):  # not just handles, such as futures
                 return sorted(found, key=repr) if isinstance(it, set | frozenset) else found
     return None
