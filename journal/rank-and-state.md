@@ -18,4 +18,7 @@ Inside `restore` and `apply` it is always the place, since a rank that was left 
 **Wrong guesses.** The trial let a torn state keep its rank, to cover `apply`. That also covered a state that was half copied, or whose `apply` had raised.
 It also skipped the check of a newcomer's kind while a sharded job waited, so one wrong replacement would have ended the job with calls that did not match.
 
+A tester then found the rule too strict in two places. A state that was only in doubt was refused by the next launch, so doubt now hides the rank and no more.
+And a rank that was left out of a job which then only waited had no rank, though it held the latest state. The controllers now tell it so.
+
 **What is left.** A process that is frozen in `compute` still has its rank when it thaws, until its next call. It cannot know better, so the manual puts the step in each file's name.

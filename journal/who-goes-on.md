@@ -28,7 +28,10 @@ A mere sign that the launch is alive would not do: a relaunch sees that for some
 ## A job that is launched again
 
 A scheduler's relaunch has a new id and a new name, so only the job's name relates it to the old launch. Ending every older launch of a job would end sweeps that share the default name.
-So the old launch must have the same size, be reported by no host, and have a host that stays silent for longer than a pause. A wrong guess ends a job with a clear error. A missed one overwrites checkpoints.
+So the old launch must have the same size, have no rank that is heard, and have a host that stays silent for longer than a pause.
+
+The first form stopped there, and a tester soon ended healthy jobs in three ways. An unrelated launch shared the default job's name. A rank in a reform is listed by no host. And a controller that had been cut off took its own absence for the hosts' silence.
+Now the job needs a name of its own, a reform counts as being heard, and silence counts only while other hosts' heartbeats come. A superseded record also never became current after a restart, so the old launch was not told. It now names that launch.
 
 ## Half of a job is lost while the controllers restart
 
@@ -41,7 +44,8 @@ The missing half may have gone on before a rollback of the disks, and the surviv
 | The survivors saw the other agent die | The agent may have died after its ranks had gone on, while the survivors were frozen |
 | The next agent reads its cache, as in 0.6 | [A cache can be rolled back](bugs/copied-cache-goes-on-twice.md) |
 | The next agent reads notes in the machine's memory, and checks by its pid that the process has ended | Passed the simulation, and failed on a testbed, whose agents cannot see their ranks' pids. Nor can an agent in a container |
-| The same, with the beacon that an orderly stop already publishes | Chosen. It adds no rule: an exit in the recorded generation counted already. It covers crashes, and not reboots |
+| The same, with the beacon that an orderly stop publishes in the cache | A socket can be named only once. A tester cleared the cache, and the next orderly restart then lost a busy rank |
+| The same, with a second socket that is named beside the notes | Chosen. It adds no rule: an exit in the recorded generation counted already. It covers crashes, and not reboots |
 
 ## 300 faults on real processes
 

@@ -2,11 +2,12 @@
 
 import os
 import socket
+from pathlib import Path
 
 import pytest
 
 from timeweave.agent import crash_notes
-from timeweave.agent.beacon import Beacon
+from timeweave.agent.beacon import Beacon, own_beacon
 from timeweave.agent.crash_notes import CrashNotes
 from timeweave.model.membership import Membership
 
@@ -20,7 +21,7 @@ def memory(tmp_path, monkeypatch):
 
 @pytest.fixture
 def rank():
-    """Its beacon, which closes when the process ends."""
+    """Its marker, which closes when the process ends."""
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as beacon:
         yield beacon
 
@@ -30,7 +31,7 @@ def note(notes: CrashNotes, rank, generation: int) -> None:
 
 
 def agent(*generations, of=None, host="h0") -> CrashNotes:
-    notes = CrashNotes(crash_notes.MEMORY / host)
+    notes = CrashNotes(host)
     notes.inherit()
     for generation in generations:
         note(notes, of, generation)
@@ -62,7 +63,7 @@ def test_a_note_that_cannot_be_brought_up_to_date_is_gone(rank, monkeypatch):
 
     first = agent(0, of=rank)
     with monkeypatch.context() as patch:
-        patch.setattr(os, "open", full)
+        patch.setattr(Path, "write_bytes", full)
         note(first, rank, 1)
     rank.close()
     assert ends(agent()) == []
@@ -75,24 +76,32 @@ def test_notes_of_another_boot_claim_nothing(rank):
     assert ends(agent()) == []
 
 
-def test_nor_does_a_beacon_that_is_lost_with_the_cache(rank, tmp_path):
+def test_nor_does_a_marker_that_has_been_removed(rank, tmp_path):
     agent(0, of=rank)
-    next((tmp_path / "h0").iterdir()).unlink()
+    next(it for it in tmp_path.rglob("*") if it.is_socket()).unlink()
     assert ends(agent()) == []
 
 
-def test_nothing_stays_of_a_process_that_ended_long_ago(rank, tmp_path, monkeypatch):
-    monkeypatch.setattr(crash_notes, "KEPT_S", -1)
+def test_nor_does_a_folder_that_other_users_can_write_to(rank):
+    agent(0, of=rank)._folder.chmod(0o777)
+    rank.close()
+    assert ends(agent()) == []
+
+
+def test_a_marker_leaves_the_beacon_for_an_orderly_stop_to_name():
+    assert own_beacon(is_marker=True) == own_beacon(is_marker=True) != own_beacon()
+
+
+def test_nothing_outlasts_an_orderly_stop_once_its_ranks_have_ended(rank, tmp_path):
     notes = agent(0, of=rank)
     rank.close()
-    notes.look()
-    assert sorted(it.name for it in tmp_path.rglob("*")) == ["boot", "h0"]
+    notes.close()
+    assert [it.name for it in tmp_path.iterdir()] == ["boot"]
 
 
-def test_no_file_outlasts_an_orderly_stop_or_stays_for_long(rank, tmp_path):
-    agent(0, of=rank).close()
-    agent(0, of=rank, host="h1")
-    (left,) = tmp_path.glob(crash_notes.PREFIX + "*")
+def test_what_a_crashed_agent_has_left_goes_after_an_hour(rank):
+    left = agent(0, of=rank)._folder
+    agent(host="h1")
     os.utime(left, (0, 0))
-    agent()
+    agent(host="h1")
     assert not left.exists()

@@ -1,7 +1,9 @@
 """A client's pulse for an agent that it has not met, which no connection can carry.
 
-Each process drains a datagram socket, as it does its pulse. An agent gives that socket a name in
-its own folder, so the next one can send to it, whatever namespaces the process is in.
+Each process drains a datagram socket, as it does its pulse. An agent that stops gives that socket a
+name in its own folder, so the next one can send to it, whatever namespaces the process is in.
+
+A socket can be named only once. So a second one, the process's *marker*, is for `crash_notes`.
 """
 
 from __future__ import annotations
@@ -20,19 +22,19 @@ from timeweave.remote.statedir import socket_file
 
 GAP_S = 1.0
 
-_own: dict[int, socket.socket] = {}  # by process id
+_own: dict[tuple[int, bool], socket.socket] = {}  # by process id, and whether it is the marker
 _known: weakref.WeakValueDictionary[int, Beacon] = weakref.WeakValueDictionary()  # by inode
 
 
-def own_beacon() -> int:
+def own_beacon(is_marker: bool = False) -> int:
     """In a client: the descriptor to give to agents. Raises OSError."""
-    if (pid := os.getpid()) not in _own:
+    if (key := (os.getpid(), is_marker)) not in _own:
         sock = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
-        if _own.setdefault(pid, sock) is sock:
-            keep_draining(sock)
-        else:
+        if _own.setdefault(key, sock) is not sock:
             sock.close()
-    return _own[pid].fileno()
+        elif not is_marker:
+            keep_draining(sock)
+    return _own[key].fileno()
 
 
 def _forget_in_child() -> None:

@@ -99,7 +99,7 @@ class Reporter:
         self._finished: deque[tuple[str, int]] = deque(maxlen=MAX_FINISHED)  # likewise
         self._has_farewell = False  # some of those cannot wait
         self._finished_file = folder.with_name(f"{folder.name}-finished")
-        self.crash_notes = CrashNotes(folder)
+        self.crash_notes = CrashNotes(folder.name)
         self._farewells = Farewells(folder.with_name(f"{folder.name}-left"))
         self._unused: TTLCache[Holding, None] = TTLCache(UNUSED_GROUPS, UNUSED_S, time.monotonic)
         self._exited: TTLCache[Holding, None] = TTLCache(EXITED_RANKS, EXITED_S, time.monotonic)

@@ -77,7 +77,7 @@ class AgentSocket:
         deadline, stopping, silent = time.monotonic() + timeout_s, False, False
         while True:
             try:
-                self._pulse = own_pulse(), own_beacon()
+                self._pulse = own_pulse(), own_beacon(), own_beacon(is_marker=True)
                 self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
             except OSError as error:
                 raise_if_handlers(error)
