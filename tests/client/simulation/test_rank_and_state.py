@@ -213,3 +213,13 @@ def test_a_replacement_of_another_kind_raises_alone_while_a_sharded_job_waits():
         other = Script(job.cluster, lambda: timeweave.run(State(), print, print, **given))
         job.make_steps(3)
         assert isinstance(other.result, StateError)
+
+
+def test_a_rank_that_comes_back_does_not_bring_its_old_wait_along():
+    with sharded(spares=0, parts=("own",), rejoin_timeout_s=60) as job:
+        strike(job, "kill", "h1", 40)
+        job.run(5)
+        strike(job, "freeze", "h2", 62)
+        job.run(45)
+        strike(job, "kill", "h1", 30)
+        job.make_steps(3, within_s=60)

@@ -577,7 +577,7 @@ class Loop:
             raise
         self._missing_s = {r: s for r, s in self._missing_s.items() if r not in group.members}
         if outcome.generation != generation + 1:
-            self.state.is_behind = True
+            self.state.is_behind, self._missing_s = True, {}
             # Its step is worth applying only if the job has not left the result behind.
             self._keeper.is_proven, admission = False, group._channel.seat.admission
             settled = admission.settled_step if self._coming >= admission.floor else None
