@@ -10,4 +10,4 @@ Found by a tester, a model that had written none of the code, in release 0.7.0.
 
 **Cost.** Each save of a Megatron model also copies its gradients, since they are never `None`.
 
-**Test.** `test_so_does_megatron_with_its_own_optimizers` in `tests/torch_backend/job/test_models.py`, whose plain optimizer accumulates over four steps.
+**Test.** `test_so_does_megatron_with_its_own_optimizers` in `tests/torch_backend/job/test_models.py`, with the case `accumulates`.

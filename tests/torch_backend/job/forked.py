@@ -115,6 +115,27 @@ def shares_memory_through_files():
             torch.ones(1).share_memory_()
 
 
+def writes_on_in_a_log_that_it_can_read():
+    with (run.folder / "both ways").open("w+", buffering=1) as log, Job() as job:
+        for step in count(job):
+            log.write(f"{step}\n")
+    say("lines", *sorted(set((run.folder / "both ways").read_text().split())))
+
+
+def waits_for_an_older_process():
+    def help_until_told():
+        told.wait()
+        os._exit(3)
+
+    told = multiprocessing.Event()
+    (helper := multiprocessing.Process(target=help_until_told)).start()
+    with Job():
+        assert helper.is_alive()
+        told.set()
+        helper.join()
+        say("code", helper.exitcode, helper.is_alive())
+
+
 def starts_processes():
     def is_alive(pid):
         return os.path.exists(f"/proc/{pid}")

@@ -459,3 +459,14 @@ def counter_that_matters_later(job):
 
     counts = queue.Queue()
     train(job, [habit])
+
+
+def counter_in_a_list(job):
+    """The same, where the Job can see it."""
+
+    def habit(model, name):
+        scale(model, lambda: counts[0] // 9)
+        return lambda number: counts.__setitem__(0, counts[0] + 1)
+
+    counts = [0]
+    train(job, [habit])

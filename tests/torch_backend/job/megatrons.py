@@ -85,5 +85,9 @@ def distributed_optimizer(job):
 
 
 def plain_optimizer(job):
+    train(job, False, torch.float32)
+
+
+def accumulates(job):
     """Its gradients add up over several steps, outside `grad`."""
     train(job, False, torch.float32, passes=4)

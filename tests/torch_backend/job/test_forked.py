@@ -14,6 +14,8 @@ CASES = (
     "holds_locks:own",
     "writes_files:own:crash=7",
     "shares_memory_through_files:own:crash=7",
+    "writes_on_in_a_log_that_it_can_read:own:crash=7",
+    "waits_for_an_older_process:own",
     "starts_processes:own:crash=7",
     "starts_a_native_thread:own",
     "has_harmless_threads_and_an_old_openmp:own:crash=7",
@@ -56,6 +58,15 @@ def test_that_refusal_reaches_no_except_before_the_state_is_loaded(ran):
 
 def test_what_was_buffered_before_the_job_is_written_once(ran):
     assert ran["writes_files"].lines("log") == ["header "]
+
+
+def test_a_log_that_is_open_for_reading_too_is_not_overwritten(ran):
+    assert ran["writes_on_in_a_log_that_it_can_read"].lines("lines") == ["0 1 2 3 4 5 6 7 8 9"]
+
+
+def test_a_program_may_wait_for_a_process_from_before_its_job(ran):
+    output = ran["waits_for_an_older_process"]
+    assert output.lines("code") == ["3 False"] and output.codes == [0], output
 
 
 def test_a_killed_worker_leaves_no_process(ran):

@@ -67,7 +67,11 @@ def test_so_does_qwen_with_dynamic_rope(bed, tmp_path):
 
 @pytest.mark.skipif(not importlib.util.find_spec("megatron"), reason="it is optional")
 def test_so_does_megatron_with_its_own_optimizers(bed, tmp_path):
-    cases = ["megatrons:distributed_optimizer", "megatrons:plain_optimizer"]
+    cases = [
+        "megatrons:distributed_optimizer",
+        "megatrons:plain_optimizer",
+        "megatrons:accumulates",
+    ]
     check = compare(bed, tmp_path, cases)
     for case in cases:
         check(case)

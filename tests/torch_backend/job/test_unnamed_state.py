@@ -11,18 +11,20 @@ from tests.torch_backend.job.launches import MARKS, assert_same_bits, launch, ma
 pytestmark = MARKS
 
 FAULTS = "job:crash=3:trial=5:crash=8"
+CHECKS = "job:trial=4", "job:crash=5"  # each makes step 4 from the named state alone
 CARRIED, STOPPED = (
     [f"{module}:{case}" for module in ("habits", "trainers") for case in marked(module, decorator)]
     for decorator in ("carried", "stopped")
 )
-UNSEEN = "habits:counter_that_matters_later"
+UNSEEN, SEEN = "habits:counter_that_matters_later", "habits:counter_in_a_list"
 
 
 @pytest.fixture(scope="module")
 def outputs(bed, tmp_path_factory):
     names = [f"{case}:{way}" for case in CARRIED for way in ("plain", FAULTS)]
-    names += [f"{case}:job:trial=4" for case in STOPPED]
+    names += [f"{case}:{way}" for case in STOPPED for way in CHECKS]
     names += [f"{UNSEEN}:plain", f"{UNSEEN}:job", f"{UNSEEN}:job:trial=4", f"{UNSEEN}:job:crash=11"]
+    names += [f"{SEEN}:job", f"{SEEN}:job:trial=4", f"{SEEN}:job:crash=11"]
     return launch(bed, tmp_path_factory.mktemp("cases"), names, ranks=1)
 
 
@@ -33,23 +35,26 @@ def test_a_loop_as_written_ends_with_the_same_bits(outputs, case):
     assert len(struck.lines("step")) > len(struck.steps), "no step was made again"
 
 
+@pytest.mark.parametrize("way", CHECKS)
 @pytest.mark.parametrize("case", STOPPED)
-def test_unnamed_state_stops_a_job_in_its_first_steps_with_no_fault(outputs, case):
-    output = outputs[f"{case}:job:trial=4"]
+def test_unnamed_state_stops_a_job_at_a_trial_or_at_its_first_failure(outputs, case, way):
+    output = outputs[f"{case}:{way}"]
     (error,) = output.errors
     advice = "named in steps()", "name it in steps()", "as they are at job.step", "before the loop"
     assert error.startswith(("StateError", "InputError")) and any(it in error for it in advice)
-    assert max((int(it.split()[0]) for it in output.steps), default=0) <= 4
+    assert max((int(it.split()[0]) for it in output.steps), default=0) <= int(way[-1])
 
 
 @pytest.mark.parametrize("way", ["job", "job:trial=4"])
-def test_state_that_matters_only_later_stops_no_healthy_job(outputs, way):
-    calm, plain = outputs[f"{UNSEEN}:{way}"], outputs[f"{UNSEEN}:plain"]
+@pytest.mark.parametrize("case", [UNSEEN, SEEN])
+def test_state_that_matters_only_later_stops_no_healthy_job(outputs, case, way):
+    calm, plain = outputs[f"{case}:{way}"], outputs[f"{UNSEEN}:plain"]
     assert calm.lines("step") == plain.lines("step") != []
 
 
-def test_state_that_matters_only_later_stops_the_job_at_a_later_failure(outputs):
-    (error,) = outputs[f"{UNSEEN}:job:crash=11"].errors
+@pytest.mark.parametrize("case", [UNSEEN, SEEN])
+def test_state_that_matters_only_later_stops_the_job_at_a_later_failure(outputs, case):
+    (error,) = outputs[f"{case}:job:crash=11"].errors
     assert error.startswith("StateError a resume at step") and "'habit'" in error
 
 

@@ -18,8 +18,10 @@ import socket
 import stat
 import struct
 import sys
+import time
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from multiprocessing import process, util
 from multiprocessing.managers import BaseProxy
 from multiprocessing.queues import Queue, SimpleQueue
@@ -30,6 +32,7 @@ from typing import Any
 from timeweave.errors import InputError
 
 LOCK_S = 10.0  # for which another process may hold a lock, before a dead worker is taken to have it
+LOOK_S = 0.01
 TCP_COUNTS = struct.Struct("120x2Q")  # in `tcp_info`: the bytes acknowledged, and those received
 OPENING = 1  # what a connection's opening counts for among the first
 BUFFERED = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom
@@ -58,13 +61,16 @@ class Inherited:
         parent = multiprocessing.parent_process()
         self._is_alone = not (parent or _has_children())
         self._offsets: dict[int, int] = {}
+        self._at_end: set[int] = set()  # writable files with nothing left to read, as logs are
         self._streams: dict[int, Traffic] = {}  # with what shows whether each has been used
         ends: dict[tuple[int, int], list[int]] = {}  # of pipes, by inode and access mode
         for descriptor in map(int, os.listdir("/proc/self/fd")):
             with suppress(OSError):
                 status, flags = os.fstat(descriptor), fcntl.fcntl(descriptor, fcntl.F_GETFL)
                 if stat.S_ISREG(status.st_mode) and _has_own_offset(descriptor, flags):
-                    self._offsets[descriptor] = os.lseek(descriptor, 0, os.SEEK_CUR)
+                    self._offsets[descriptor] = offset = os.lseek(descriptor, 0, os.SEEK_CUR)
+                    if flags & os.O_RDWR and offset == status.st_size:
+                        self._at_end.add(descriptor)
                 elif stat.S_ISFIFO(status.st_mode) and descriptor > 2:
                     ends.setdefault((status.st_ino, flags & os.O_ACCMODE), []).append(descriptor)
                 elif stat.S_ISSOCK(status.st_mode) and descriptor > 2 and _is_stream(descriptor):
@@ -98,10 +104,14 @@ class Inherited:
         `one_way` is what `find_one_way` gave when the worker's image was made.
         """
         for descriptor, offset in self._offsets.items():
+            if descriptor in self._at_end and not is_trial:
+                continue
             with suppress(OSError):  # forks share an offset, unless each opens the file itself
                 flags = fcntl.fcntl(descriptor, fcntl.F_GETFL) & ~os.O_TMPFILE & ~os.O_NOFOLLOW
                 _replace([descriptor], os.open(f"/proc/self/fd/{descriptor}", flags))
-            os.lseek(descriptor, offset, os.SEEK_SET)
+            with suppress(OSError):  # as for a file in /proc whose process has ended
+                place = (0, os.SEEK_END) if descriptor in self._at_end else (offset, os.SEEK_SET)
+                os.lseek(descriptor, *place)
         _adopt_children()
         if is_first:
             return
@@ -177,8 +187,26 @@ def children_of_this_process() -> set[int]:
 
 
 def _adopt_children() -> None:
-    """They are the supervisor's, which ends them. A worker's exit would fail to wait for them."""
-    process._children.clear()  # type: ignore[attr-defined]
+    """They are the supervisor's, which ends them. But the program may still wait for one."""
+    children = process._children  # type: ignore[attr-defined]
+    while children:
+        child = children.pop()
+        child._parent_pid, child._popen.poll = os.getpid(), partial(_poll, child._popen)
+
+
+def _poll(child: Any, flag: int = os.WNOHANG) -> int | None:
+    """Its exit code, which the kernel shows until the supervisor has waited for it."""
+    while child.returncode is None:
+        words = [b"Z", b"0"]
+        with suppress(OSError):
+            words = Path(f"/proc/{child.pid}/stat").read_bytes().rpartition(b")")[2].split()
+        if words[0] == b"Z":
+            child.returncode = os.waitstatus_to_exitcode(int(words[-1]))
+        elif flag == os.WNOHANG:
+            return None
+        else:
+            time.sleep(LOOK_S)
+    return int(child.returncode)
 
 
 def _has_own_offset(descriptor: int, flags: int) -> bool:
