@@ -9,3 +9,7 @@
 **Cost.** An error waits for the other calls' marks, and for up to 0.25 s for a queued call to notice. A signal's handler that has interrupted a call cannot wait, so it frees only the calls that have ended.
 
 **Tests.** `test_no_mark_follows_the_error` and `test_destroying_a_group_marks_nothing_again` in `tests/torch_backend/test_marks.py`, and the seeded `tests/client/test_reusing.py`.
+
+**The first fix was incomplete,** as a second tester showed. It waited for 5 s in all. Beside busy Python threads, 1,000 queued calls took longer than that to mark, and the rest marked late. Now the error waits for as long as calls keep ending. After 1 s a long queue gives up its marks, since it has written nothing, so the wait stays short. A call that has not ended when its thread is told gives up its mark too. `test_a_slow_queue_neither_marks_late_nor_holds_up_the_error` shows it.
+
+That fix also stopped marking after 1,024 failed calls, to bound a list of their inputs. The inputs are now found by address, and the bound is 16,384.

@@ -13,4 +13,6 @@
 
 **Cost.** See [the rules](../marks.md#what-it-costs).
 
-**Tests.** The last five in `tests/torch_backend/test_marks.py`.
+**Tests.** `test_a_blocking_call_holds_its_memory` and the four after it, in `tests/torch_backend/test_marks.py`.
+
+**A bug of the fix.** A second tester showed that a plain function in place of `Tensor.numpy` missed a subclass's table of overrides, could not be pickled, and failed `torch.compile` when it was called through the class. The wrapper now equals the plain method, and handles both. `test_the_wrapper_of_numpy_changes_no_program` shows it.

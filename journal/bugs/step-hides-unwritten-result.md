@@ -4,13 +4,14 @@
 
 **Cause.** `counted` and `committed_step` raise in that case. `step` cannot, since a right program may read it first and `error.result` afterwards.
 
-**Fix.** Reading `step` is noted. If it tells of an in-place call whose result the program has not asked for, the next call, message or `close()` raises `UnwrittenResult`. A process that exits with the group open logs that error.
+**Fix.** In that case `step` is an integer that notes comparisons and arithmetic. If a thread has used it so, and nobody has asked for the result, that thread's next call, message or `close()` raises `UnwrittenResult`. A process that exits with the group open logs that error.
 
 | Rejected | Why |
 |---|---|
 | Write the result when `step` is read | The program may have [filled the buffer again](reading-outcome-overwrites-buffer.md) |
+| Note every read of `step`, for all threads. This was the first fix | A tester showed that it stopped a program which only logged `step`, and broke another thread's healthy subgroup |
 | Raise at the next call whether or not `step` was read | It would stop, at random failures, every program that shares its state anew after a reform, and has no use for the result |
 
-**Limits.** The error comes at the next call, so local work before it has used the input. A program that reads nothing here, and learns from other ranks that the step counted, cannot be told from one that shares its state anew.
+**Limits.** The error comes at the next call, so local work before it has used the input. C code, such as `range` or numpy, uses the number unseen. An encoder that takes no subclass of `int`, such as msgspec, refuses it until the result has been read. A program that reads nothing here, and learns from other ranks that the step counted, cannot be told from one that shares its state anew.
 
-**Tests.** `test_going_on_by_the_step_alone_raises` and `test_the_result_may_be_read_after_the_step` in `tests/client/test_marks.py`.
+**Tests.** `test_going_on_by_the_step_alone_raises` and the two after it in `tests/client/test_marks.py`.

@@ -1,6 +1,8 @@
 """Which bytes a failed call marks, what that costs, and results that a failure leaves unwritten."""
 
 import contextlib
+import json
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -92,6 +94,16 @@ def test_the_result_may_be_read_after_the_step(agent, counted_in_place, way):
     assert outcome.step == 0 and error.result.tolist() == [7] * 8
     with contextlib.suppress(CollectiveError):  # the new generation has no agent
         GOING_ON[way](agent.group)
+
+
+@pytest.mark.parametrize("use", ["a log", "another thread's comparison"])
+def test_other_uses_of_the_step_stop_nothing(agent, counted_in_place, use):
+    step = counted_in_place[1].step
+    assert f"{step}" == str(step) == json.dumps(step) == "0"
+    if use != "a log":
+        with ThreadPoolExecutor() as threads:
+            assert threads.submit(lambda: step > -1).result()
+    agent.group.close()
 
 
 def test_a_gather_around_its_inputs_is_not_in_place_with_several_ranks_either():

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import operator
 import os
 import time
 import zlib
@@ -150,7 +151,7 @@ class Rank:
                 counted = self._own_verdict()
             self.note_joined(
                 group,
-                committed_step=outcome.step,
+                committed_step=operator.index(outcome.step),
                 counted=counted,
                 unreceived=[xxhash.xxh3_64_intdigest(each.data) for each in outcome.unreceived],
             )

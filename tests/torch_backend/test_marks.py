@@ -1,5 +1,6 @@
 """Nothing is written to a tensor, and its memory does not move, once that is the wrong time."""
 
+import pickle
 import threading
 import time
 
@@ -159,17 +160,18 @@ def test_a_read_outside_any_call_waits_for_another_backends_result():
 
 
 def test_a_long_queue_fails_without_comparing_every_pair(agent, group, monkeypatch):
-    from timeweave.client.buffers import marks
+    from timeweave.client.torch.ordering import order
     from timeweave.client.torch.ordering.unfinished import Unfinished
 
     stock, walks = Unfinished.__iter__, []
-    monkeypatch.setattr(marks, "MAX_KEPT", 64)
-    works = [direct(group, filled(0), filled(1)) for _ in range(500)]
+    monkeypatch.setattr(order, "MARKING_S", 60)
+    works = [direct(group, filled(0), filled(1)) for _ in range(1500)]
     monkeypatch.setattr(Unfinished, "__iter__", lambda it: walks.append(0) or stock(it))
     agent.send(ipc.Failed("host b is dead"))
     with pytest.raises(RuntimeError, match="host b is dead"):
         works[0].wait()
     assert all(work.has_ended for work in works) and len(walks) < 10
+    assert all(work.outs[0].tolist() == [255] * 8 for work in works)
 
 
 def test_a_new_calls_wait_does_not_raise_an_old_calls_error(agent, group, other_agent, other):
@@ -189,3 +191,30 @@ def test_a_new_calls_wait_does_not_raise_an_old_calls_error(agent, group, other_
     assert wait(outs[1]).tolist() == [7] * 8
     with pytest.raises(RuntimeError, match="host b is dead"):
         wait(outs[2])
+
+
+def test_a_slow_queue_neither_marks_late_nor_holds_up_the_error(agent, group, monkeypatch):
+    from timeweave.client.buffers import marks
+    from timeweave.client.torch.ordering import order
+
+    stock, marked = marks.mark, []
+    monkeypatch.setattr(marks, "mark", lambda *it: (time.sleep(0.05), stock(*it), marked.append(0)))
+    monkeypatch.setattr(order, "MARKING_S", 0.1)
+    works = [direct(group, filled(0), filled(1)) for _ in range(500)]
+    agent.send(ipc.Failed("host b is dead"))
+    with pytest.raises(RuntimeError, match="host b is dead"):
+        works[0].wait()
+    assert all(work.has_ended for work in works) and len(marked) < 400
+
+
+def test_the_wrapper_of_numpy_changes_no_program():
+    class Halved(torch.Tensor):
+        @classmethod
+        def __torch_function__(cls, function, types, args=(), kwargs=None):
+            return {torch._C.TensorBase.numpy: "its own"}[function]
+
+    tensor = shared(3)
+    assert tensor.as_subclass(Halved).numpy() == "its own"
+    assert pickle.loads(pickle.dumps(torch.Tensor.numpy))(tensor)[0] == 3
+    twice = torch.compile(lambda it: 2 * torch.Tensor.numpy(it), backend="eager", fullgraph=True)
+    assert twice(filled(2)).tolist() == [4] * 8

@@ -764,7 +764,7 @@ class Group:
         for subgroup in self._subgroups:
             channel = subgroup._channel
             if channel.failure and (repeats or channel.ledger.met.has_seen):
-                channel.wait_for_end()
+                channel.let_failed_calls_end()
                 subgroup._pairs.let_failed_end()
                 self._hazards.forget(channel)
             subgroup._forget_failures_below(repeats)

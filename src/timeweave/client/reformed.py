@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import threading
+from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Any, NoReturn
+from typing import Any, NoReturn, Self
 
 from timeweave.client.messages.transfer import Unreceived
 from timeweave.client.session.doubt import Doubt
@@ -16,6 +18,32 @@ class Removed(InputError):
             f"{what} was removed in 0.5, since it could leave ranks with different states: "
             "use timeweave.run, which lets ranks in and gives them the state"
         )
+
+
+def _telling(method: Callable[..., Any]) -> Callable[..., Any]:
+    def noted(step: _TellingStep, *other: Any) -> Any:
+        for doubt in step.unwritten:
+            doubt.implied_to = threading.get_ident()
+        return method(step, *other)
+
+    return noted
+
+
+class _TellingStep(int):
+    """It says that in-place calls count. It notes any use but a log's, which is harmless."""
+
+    unwritten: tuple[Doubt, ...]
+
+    def __new__(cls, step: int, unwritten: tuple[Doubt, ...]) -> Self:
+        (self := super().__new__(cls, step)).unwritten = unwritten
+        return self
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return int, (int(self),)
+
+
+for _name in "eq", "ne", "lt", "le", "gt", "ge", "add", "radd", "sub", "rsub", "floordiv", "int":
+    setattr(_TellingStep, f"__{_name}__", _telling(getattr(int, f"__{_name}__")))
 
 
 @dataclass(frozen=True, repr=False)
@@ -47,11 +75,11 @@ class Reformed:
     def step(self) -> int:
         """The last that counts, to compare with a receipt's `step`.
 
-        If an in-place call is among those, read its `error.result` before the next call.
+        If an in-place call is among those, a program that compares it must read that call's
+        `error.result` before its next call.
         """
-        for doubt in self._unwritten:
-            doubt.is_implied = True
-        return self._step
+        is_plain = all(each.is_offered for each in self._unwritten)
+        return self._step if is_plain else _TellingStep(self._step, self._unwritten)
 
     @property
     def counted(self) -> bool:

@@ -21,8 +21,9 @@ from typing import Generic, Protocol, TypeVar
 import numpy as np
 
 from timeweave.client.buffers.arguments import overlap
+from timeweave.client.buffers.spans import Spans
 
-MAX_KEPT = 1024  # past this, a program that calls on and on gets its outputs back unmarked
+MAX_KEPT = 1 << 14  # past this, a program that calls on and on gets its outputs back unmarked
 MAX_UNSEEN = 64  # of the latest results, which every call is compared with
 
 Arrays = list[np.ndarray]
@@ -54,30 +55,47 @@ def _is_same(one: np.ndarray, other: np.ndarray) -> bool:
     return one is other or one.__array_interface__ == other.__array_interface__
 
 
-class Marks:
-    """Remembers the inputs of failed calls, by group. It compares their addresses, and no more."""
+class _Inputs:
+    """It compares their addresses, and never touches their memory, which may have been freed."""
 
     def __init__(self) -> None:
-        self._inputs: dict[Hashable, Arrays] = {}
+        self.arrays: dict[int, np.ndarray] = {}
+        self._spans: Spans[int] = Spans()
+
+    def add(self, array: np.ndarray) -> None:
+        if array.size and not any(_is_same(each, array) for each in self.near(array)):
+            self.arrays[id(array)] = array
+            self._spans.bucket(array)[id(array)] = None
+
+    def near(self, array: np.ndarray) -> Arrays:
+        return [self.arrays[each] for each in self._spans.near(array)]
+
+
+class Marks:
+    """Remembers the inputs of failed calls, by group."""
+
+    def __init__(self) -> None:
+        self._inputs: dict[Hashable, _Inputs] = {}
 
     def keep(self, datas: Arrays, group: Hashable = None) -> None:
         """Rule 3."""
-        if not self._is_full:
-            self._inputs.setdefault(group, []).extend(datas)
+        for data in () if self._is_full else datas:
+            self._inputs.setdefault(group, _Inputs()).add(data)
 
     def refuse(self, outs: Arrays, datas: Arrays, in_use: Arrays, group: Hashable = None) -> None:
         """Rule 2."""
-        if not self._is_full:
-            kept = in_use + [data for its in self._inputs.copy().values() for data in its]
-            mark([out for out in outs if not overlap([out], kept)], datas)
-            self.keep(datas, group)
+        for out in () if self._is_full else outs:
+            kept = [data for its in self._inputs.copy().values() for data in its.near(out)]
+            if not overlap([out], in_use + kept):
+                mark([out], datas)
+        self.keep(datas, group)
 
     def forget(self, group: Hashable = None) -> None:
         self._inputs.pop(group, None)
 
     @property
     def _is_full(self) -> bool:
-        return sum(map(len, self._inputs.copy().values())) >= MAX_KEPT
+        return sum(len(each.arrays) for each in self._inputs.copy().values()) >= MAX_KEPT
 
 
 class Handle(Protocol):

@@ -61,6 +61,7 @@ from timeweave.remote.rendezvous import Message, Question, launch_name, route_fa
 DEPARTURE_GRACE_S = 25.0  # for a receive from any rank, once one of them has exited
 LEAST_TIMEOUT_S = 2 * CHECK_S  # an agent says no sooner that the other end has called
 SWEEP_S = 5.0  # between looks for memory that the routes no longer need
+ENDING_S = 5.0  # for failed transfers to end, which a callback that blocks could put off for ever
 MAX_UNSEEN = 4096  # transfers that are remembered until the program sees their ends
 FAREWELL = "it has no more messages"
 
@@ -224,7 +225,7 @@ class Pairs:
     def let_failed_end(self) -> None:
         if self.has_failed:
             self._follow_group()
-            self._drain()
+            self._drain(ENDING_S)
 
     @property
     def failure_of_a_transfer(self) -> str | None:
@@ -432,12 +433,12 @@ class Pairs:
                     for route in self._routes.values():
                         route.release_memory()
 
-    def _drain(self) -> None:
+    def _drain(self, timeout_s: float | None = None) -> None:
         """After a stop has been handed over, wait until every transfer has ended."""
         if self._has_work:
             heard: list[None] = []
             self._hand_over(lambda: self.when_unlocked(lambda: heard.append(None)), True)
-            self._bell.until(lambda: heard and not self._unfinished)
+            self._bell.until(lambda: heard and not self._unfinished, timeout_s)
 
     def check(self, transfer: Transfer, waited_since_s: float | None = None) -> None:
         """Break the group if an open transfer has no hope left."""

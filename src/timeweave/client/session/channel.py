@@ -149,7 +149,7 @@ class Channel:
         self.unreachable: tuple[str, ...] = ()
         self.departure = Departure.NONE
         self.fault_s = math.inf  # from FAILING on: when the trouble that led to it began
-        self.failed_calls = 0
+        self.failed_calls, self._has_marked = 0, False
         self.alarms: dict[Cause, tuple[float, float]] = {}  # when last heard, and when it happened
         self.has_step_to_commit = False  # under `run`, which its failure then ends in subgroups too
         self.on_failure: Callable[[], object] | None = None  # it must not block
@@ -385,7 +385,7 @@ class Channel:
         left_s = max(self._wishes.aborted_s + ABORT_ANSWER_S - time.monotonic(), 0)
         if not self._may_wait or not self._bell.until(self._is_broken, left_s):
             self._hang_up(reason)
-        self.wait_for_end()
+        self._wait_for_end()
 
     def begin_abort(
         self,
@@ -433,9 +433,13 @@ class Channel:
                 self.agent.offer(ipc.Abort(words, False, (), Departure.EXITED, cause))
         self._bell.ring()
         self._hang_up(f"{self.seat.who} has left the group{self.ledger.met.why_leaving[0]}")
-        self.wait_for_end()
+        self._wait_for_end()
         if self.phase is BROKEN:
             self.agent.close()
+
+    def let_failed_calls_end(self) -> None:
+        """Once it has a `failure`, wait for their marks, but not for their callbacks."""
+        self._bell.until(lambda: self._has_marked)
 
     def _is_broken(self) -> bool:
         return self.phase is BROKEN
@@ -450,7 +454,7 @@ class Channel:
         """For the group's thread, which this one may be holding up."""
         return not self._is_reading and not is_nested()
 
-    def wait_for_end(self) -> None:
+    def _wait_for_end(self) -> None:
         if self._thread.is_alive() and self._may_wait:
             self._bell.until(self._is_broken)
 
@@ -917,6 +921,7 @@ class Channel:
             errors = self.ledger.errors(calls, reason, self._family.in_doubt)
             for call, error in zip(calls, errors, strict=True):
                 call.pending.outcome, call.pending.outs = error, ()
+            self._has_marked = True
             self._bell.ring()
             for call in calls:
                 call.pending.run_callbacks(on_own_thread=True)

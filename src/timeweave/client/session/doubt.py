@@ -3,7 +3,7 @@
 Nothing is written into a buffer once its call has raised. So an in-place call's result is kept in
 a new array, which its error hands over. A program that asks only whether the call counts would
 take its input for that result, so the answer to that question raises instead. One that
-reads the reform's `step` may still ask the error afterwards, so only its next call can raise.
+compares the reform's `step` may still ask the error afterwards, so only its next call raises.
 """
 
 from __future__ import annotations
@@ -46,7 +46,7 @@ class Doubt:
     has_met_a_reform: bool = False
     is_unwritten: bool = False  # its result is not in its buffer
     follows_unwritten: bool = False  # whoever learns that it counts knows that such a call does
-    is_implied: bool = False  # the program has read a `step` which says that it counts
+    implied_to: int | None = None  # the thread that has learnt from a `step` that it counts
     is_offered: bool = False  # the program has been given its result
     spare: Any = None  # an unwritten result, until a reform has offered it to an interrupted call
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import sys
+import threading
 from typing import Any
 
 from timeweave.client.session.deadlocks import Waits
@@ -41,9 +42,9 @@ class Family:
         self.check_results()
 
     def check_results(self) -> None:
-        """Raises UnwrittenResult, once, if the program seems to take an input for a result."""
+        """Raises UnwrittenResult, once, if this thread seems to take an input for a result."""
         untaken = [each for each in self.unwritten if not each.is_offered]
-        is_mistaken = any(each.is_implied for each in untaken)
+        is_mistaken = any(each.implied_to == threading.get_ident() for each in untaken)
         self.unwritten = [] if is_mistaken else untaken
         if is_mistaken:
             raise UnwrittenResult("going on by outcome.step, without reading error.result,")

@@ -17,7 +17,6 @@ from timeweave.client.buffers.arguments import RefusedCall
 from timeweave.client.group import connect
 from timeweave.client.session import deadlocks
 from timeweave.client.session.environment import job_and_launch_id
-from timeweave.client.torch.backend.probes import Lookout
 from timeweave.client.torch.backend.runner import Runner
 from timeweave.client.torch.ordering.idle_threads import idle_threads
 from timeweave.client.torch.ordering.work import loss_of
@@ -75,12 +74,18 @@ def shrink(old: Runner, kept: list[int], global_ranks: list[int]) -> Runner:
                 with suppress(CollectiveError):  # only an agent was lost, and it is back
                     return go_on(timedelta(seconds=LAST_TRY_S))
         else:
-            with closing(Lookout(meeting.group, range(len(kept)))) as lookout:
-                try:
-                    return go_on(timedelta(seconds=SHRINK_S))
-                except CollectiveError as failure:
-                    loss = loss_of(lookout.failure) and lookout.failure
-                    error = meeting.shown(meeting.explain(loss)) if loss else failure
+            try:
+                # The first rank never joins this barrier, so agents go on looking for losses.
+                meeting.group.arrival_timeout_s = 2 * SHRINK_S
+                with suppress(CollectiveError):
+                    if rank:
+                        meeting.group.start.barrier()
+                return go_on(timedelta(seconds=SHRINK_S))
+            except CollectiveError as failure:
+                error = meeting.explain(CollectiveError(meeting.group.failure or ""))
+                error = meeting.shown(error) if loss_of(error) else failure
+            finally:
+                meeting.group.abort("the shrink is over")
         left_out = set(old.global_ranks).difference(meeting.global_ranks)
         error.ranks = tuple(sorted(left_out.union(error.ranks)))
         raise error from None

@@ -26,19 +26,19 @@ class Lookouts:
 
     def __init__(self, group: Group) -> None:
         self._group, self._lock = group, threading.Lock()
-        self._posted: dict[tuple[int, ...], Lookout] = {}
+        self._posted: dict[tuple[int, ...], _Lookout] = {}
 
     @contextlib.contextmanager
     def on(self, places: Sequence[int]) -> Iterator[Callable[[], CollectiveError | None]]:
         """Gives a function that says which of these ranks is lost, if it is called now and then."""
         key, due_s = tuple(sorted(set(places))), time.monotonic() + PATIENCE_S
-        lookout: Lookout | None = None
+        lookout: _Lookout | None = None
 
         def lost() -> CollectiveError | None:
             nonlocal lookout
             if not lookout and len(key) > 1 and time.monotonic() > due_s:
                 with self._lock:
-                    lookout = self._posted.get(key) or Lookout(self._group, key)
+                    lookout = self._posted.get(key) or _Lookout(self._group, key)
                     self._posted[key] = lookout
                     lookout.users += 1
             return lookout.failure if lookout else None
@@ -53,7 +53,7 @@ class Lookouts:
                         self._posted.pop(key).close()
 
 
-class Lookout:
+class _Lookout:
     """It waits for these ranks in a barrier that they never come to, in a subgroup of its own.
 
     That fails if one of them dies, freezes or is cut off.

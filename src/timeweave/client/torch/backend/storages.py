@@ -14,9 +14,10 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Callable, Iterable, Sequence
-from functools import wraps
+from functools import update_wrapper, wraps
 from itertools import compress, repeat
 from operator import not_
+from types import MethodType
 from typing import Any, Protocol
 
 import torch
@@ -115,17 +116,36 @@ def _resize_compiled(tensor: Tensor, size: int) -> None:
     tensor.untyped_storage().resize_(size)
 
 
-@wraps(_plain_numpy)
-def _numpy(tensor: Tensor, *, force: bool = False) -> Any:
-    array = _plain_numpy(tensor, force=force)
-    if isinstance(base := getattr(array, "base", None), Tensor):
-        base.untyped_storage().is_viewed = True
-    return array
+class _Numpy:
+    """`Tensor.numpy`. It equals the plain method, which a table of overrides may hold."""
+
+    def __init__(self) -> None:
+        update_wrapper(self, _plain_numpy)
+
+    def __call__(self, tensor: Tensor, *given: Any, **named: Any) -> Any:
+        if torch.compiler.is_dynamo_compiling():  # which knows the method by its name
+            return tensor.numpy(*given, **named)
+        array = _plain_numpy(tensor, *given, **named)
+        if isinstance(base := getattr(array, "base", None), Tensor):
+            base.untyped_storage().is_viewed = True
+        return array
+
+    def __get__(self, tensor: Tensor | None, _: object = None) -> Any:
+        return self if tensor is None else MethodType(self, tensor)
+
+    def __eq__(self, other: object) -> bool:
+        return other is self or other is _plain_numpy
+
+    def __hash__(self) -> int:
+        return hash(_plain_numpy)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return getattr, (Tensor, "numpy")
 
 
 _kernels = torch.library.Library("inductor", "IMPL")  # they last as long as it does
 _kernels.impl("resize_storage_bytes_", _resize_compiled, "CPU")
-Tensor.numpy = _numpy
+Tensor.numpy = _Numpy()
 UntypedStorage.resize_ = _after_calls(_resize)
 UntypedStorage.is_shared = _is_shared
 for _name in ("_share_fd_cpu_", "_share_filename_cpu_"):  # of `share_memory_`, and of queues

@@ -40,6 +40,8 @@ from timeweave.client.torch.ordering.work import Obstacles, Work
 from timeweave.errors import InputError
 
 MAX_OPEN_PARTS = 48  # with those of one more call, fewer than a group takes before it blocks
+# The error waits so long for a long queue's marks. Busy threads can make each take 50 ms.
+MARKING_S, ALWAYS_MARKED = 1.0, 16
 ENDING_S = 5.0  # for the next of a broken group's calls to end, before it shows an error anyway
 
 Start = Callable[[], Sequence[Part]]
@@ -218,16 +220,17 @@ class Order:
     def let_end(self, collectives: bool, messages: bool) -> None:
         """Rule 4, for the kinds of calls that have all failed or are about to."""
 
-        def count() -> int:
-            return collectives * len(self.unended_collectives) + messages * len(
-                self.unended_messages
-            )
-
+        kinds = [self.unended_collectives] * collectives + [self.unended_messages] * messages
         for work in self._open.copy() if collectives else ():
             work.attend()
+        if self._last_ended.until(lambda: not any(kinds), MARKING_S):
+            return
+        for unended in kinds:
+            for work in list(unended)[ALWAYS_MARKED:]:
+                work.forgo_mark()
         left = math.inf
-        while left > (left := count()) > 0:  # a long queue takes a while, but keeps getting shorter
-            self._last_ended.until(lambda: not count(), ENDING_S)
+        while left > (left := sum(map(len, kinds))) > 0:
+            self._last_ended.until(lambda: not any(kinds), ENDING_S)
 
     def excuse(self, any_thread: bool) -> None:
         """Rule 2."""
@@ -237,6 +240,8 @@ class Order:
             if is_told and work.has_ended:
                 registry.note_excused(work)
                 _unfinished.discard(work)
+            elif is_told:
+                work.forgo_mark()
 
     def _in_the_way(self) -> Work | None:
         """The oldest open collective, if there is no room for another."""

@@ -223,4 +223,4 @@ def _spend_warning() -> None:
 
 
 def _stored(tensors: Iterable[Tensor]) -> list[Tensor]:
-    return [tensor for tensor in tensors if tensor.layout is torch.strided]
+    return [it for it in tensors if it.layout is torch.strided and torch._C._has_storage(it)]

@@ -96,7 +96,9 @@ class Work(dist.Work):  # type: ignore[misc]
     _is_written = False  # its outputs hold its result, or the group's own mark
     _is_seen = False  # the program has waited for it, or has found that it has ended
     replaced: Copies = ()  # other groups' results in its outputs, which a failure puts back
-    rivals: Obstacles | None = None  # the calls that were using its tensors, once it is admitted
+    rivals: Obstacles | None = (
+        None  # the calls that were using its tensors. None if it may not mark
+    )
     error: Exception | None = None
     # Only a message has this. It says why it can no longer succeed, which the group's failure
     # need not: one rank's exit leaves the others their messages.
@@ -265,6 +267,10 @@ class Work(dist.Work):  # type: ignore[misc]
         if not self._actions:
             self.when_done(lambda: None)
 
+    def forgo_mark(self) -> None:
+        """If it fails, it writes nothing that its group has not: it writes only whole results."""
+        self.rivals = None
+
     def defer(self) -> None:
         self._begun = Bell()
 
@@ -405,14 +411,16 @@ class Work(dist.Work):  # type: ignore[misc]
     def _mark(self) -> None:
         """By the rules in `buffers/marks.py`."""
         marks, inputs = self.runner.order.marks, self.operands.read.arrays
-        outs = [] if self._is_written or self.rivals is None else Footprint(self.outs).arrays
+        rivals = self.rivals  # which another thread may take away
+        outs = [] if self._is_written or rivals is None else Footprint(self.outs).arrays
         if self.parts:
             mark(outs, inputs)
             marks.keep(inputs)
         else:
-            in_use = [array for each in self.rivals or () for array in each.operands.used.arrays]
+            in_use = [array for each in rivals or () for array in each.operands.used.arrays]
             marks.refuse(outs, inputs, in_use)
-        if not (isinstance(self.error, OutcomeUnknown) and self._is_written):
+        holds_result = isinstance(self.error, OutcomeUnknown) and self._is_written
+        if not holds_result and (self.parts or rivals is not None):
             put_back(self.replaced)
 
     def _end(self) -> None:
