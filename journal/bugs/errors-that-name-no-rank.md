@@ -10,4 +10,4 @@
 
 **Cost.** A shrink ends with an abort of that barrier, which takes a round trip to the agent.
 
-**Tests.** Three cases of `test_after_a_loss` in `tests/torch_backend/test_losing.py`: `a_message_that_fails_alone_names_the_rank` and the two after it.
+**Tests.** Three cases of `test_after_a_loss` in `tests/torch_backend/test_losing.py`: `a_message_that_fails_alone_names_the_rank`, `a_monitored_barrier_names_the_rank` and `a_rank_is_lost_between_the_meeting_and_the_launch`.

@@ -13,3 +13,5 @@
 **The first fix was incomplete,** as a second tester showed. It waited for 5 s in all. Beside busy Python threads, 1,000 queued calls took longer than that to mark, and the rest marked late. Now the error waits for as long as calls keep ending. After 1 s a long queue gives up its marks, since it has written nothing, so the wait stays short. A call that has not ended when its thread is told gives up its mark too. `test_a_slow_queue_neither_marks_late_nor_holds_up_the_error` shows it.
 
 That fix also stopped marking after 1,024 failed calls, to bound a list of their inputs. The inputs are now found by address, and the bound is 16,384.
+
+**It also missed receives from a rank that had exited.** Those fail one by one until the program meets an error, and PyTorch's layer never said that it had. Now any error that a process group raises ends all of its messages, as in the plain client, and waits for them. `test_after_a_loss[no_receive_marks_after_the_error]` in `tests/torch_backend/test_losing.py` shows it.

@@ -9,6 +9,8 @@ import pytest
 
 from tests.client.test_channel import agent, buffers, reform, state  # noqa: F401
 from tests.client.test_hazards import agents  # noqa: F401
+from tests.open_bugs import still_open
+from tests.simulation.job import require
 from tests.waiting import eventually
 from timeweave import CollectiveError, Group, OutcomeUnknown, UnwrittenResult
 from timeweave.agent import ipc
@@ -104,6 +106,20 @@ def test_other_uses_of_the_step_stop_nothing(agent, counted_in_place, use):
         with ThreadPoolExecutor() as threads:
             assert threads.submit(lambda: step > -1).result()
     agent.group.close()
+
+
+@still_open("it may yet read the result, so only its next call can raise", "^it took its input")
+def test_a_program_that_goes_by_the_step_is_stopped_before_it_uses_its_buffer(agent, state):
+    _, data = buffers()
+    pending = agent.group.start.all_to_all(data, data)
+    agent.hold()
+    agent.socket.close()
+    pending.join()
+    with contextlib.suppress(UnwrittenResult):
+        assert reform(agent, state, 0)[0].step > -1
+        found = data.tolist()
+        assert pending.error.result.tolist() == [7] * 8
+        require(found == [7] * 8, "it took its input for the result")
 
 
 def test_a_gather_around_its_inputs_is_not_in_place_with_several_ranks_either():

@@ -19,6 +19,7 @@ from torch.distributed import _functional_collectives as functional
 from torch.distributed.device_mesh import init_device_mesh
 
 from timeweave import CollectiveError, connect
+from timeweave.client.messages import transfer
 from timeweave.client.session import deadlocks
 from timeweave.client.torch.backend import alarms, launching
 
@@ -90,6 +91,21 @@ def a_message_that_fails_alone_names_the_rank():
         while not receive.is_completed():  # so nothing has waited for it
             time.sleep(0.05)
         hears_of(3, receive.wait)
+    meet("raised", range(3))
+
+
+def no_receive_marks_after_the_error():
+    """Nothing has waited for them, so they fail one by one. Rank 0 hears of it from a barrier."""
+    dist.barrier()
+    if RANK < 2:
+        transfer.mark = lambda *given, stock=transfer.mark: (time.sleep(0.1), stock(*given))
+        works = [dist.irecv(tensor, 3) for tensor in torch.zeros(5, 1)]
+    lose(3)
+    if RANK < 2:
+        while not (works[0].is_completed() and dist.group.WORLD.timeweave.failure):
+            time.sleep(0.01)
+        hears_of(3, works[0].wait if RANK else dist.barrier)
+        assert all(work.has_ended for work in works)
     meet("raised", range(3))
 
 

@@ -32,6 +32,7 @@ def output(bed, folder, program):
         "a_distant_rank_hears",
         "so_it_does_under_a_default_group_of_gloo",
         "a_message_that_fails_alone_names_the_rank",
+        "no_receive_marks_after_the_error",
         "a_monitored_barrier_names_the_rank",
         "a_rank_is_lost_between_the_meeting_and_the_launch",
         "survivors_keep_their_groups",

@@ -278,6 +278,12 @@ class Pairs:
             self._own_cause, self._met_failure = self._own_cause or failure.cause, failure.reason
             transfer.unmet = None
 
+    def meet_exit(self) -> None:
+        """Rule 3, for a layer above that has refused a call since the group is broken."""
+        if self._channel.failure and not self.has_failed:
+            self._channel.failed_calls += 1
+            self._follow_group()
+
     def verdict(self, number: float) -> bool | None:
         """Whether the transfer with this number counts, or None while that is not known."""
         if number > self._posted:

@@ -17,6 +17,7 @@ from torch import Tensor
 from timeweave.client.buffers.arguments import overlap
 from timeweave.client.buffers.marks import Copies, Marks, mark, put_back
 from timeweave.client.group import Group
+from timeweave.client.messages.transfer import Transfer
 from timeweave.client.session.bell import Bell
 from timeweave.client.session.pending import Receipt
 from timeweave.client.torch.backend import storages
@@ -404,6 +405,11 @@ class Work(dist.Work):  # type: ignore[misc]
         """This thread is about to see the error. It is inside `own_calls`, such as this one."""
         if self.error:
             self.runner.shown(self.error)
+            # After an exit, messages fail one by one. From now on all do, so that none marks later.
+            pairs = self.runner.group._pairs
+            if self.parts and isinstance(transfer := self.parts[-1].pending, Transfer):
+                pairs.meet(transfer)
+            pairs.meet_exit()
         self.runner.excuse(own_calls)
         if self._cause:
             self._cause.excuse(own_calls)
