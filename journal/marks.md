@@ -25,4 +25,14 @@ I expected a list of the calls in use at a call's start to end the marks on othe
 
 ## What it costs
 
-A blocking PyTorch call now holds its tensors, which takes a few microseconds.
+Medians in microseconds, of an all-gather of four numbers between two hosts, on four cores of a busy machine. The two versions ran alternately, three times each. The new one also has this release's other changes.
+
+| Call | 0.7.0 | Now |
+|---|---|---|
+| PyTorch, blocking | 174, 129, 131 | 157, 193, 176 |
+| PyTorch, `async_op=True` | 310, 294, 369 | 364, 285, 380 |
+| 16 of those in flight | 5,221, 5,027, 5,661 | 5,596, 5,292, 6,627 |
+| Plain, blocking | 111, 160, 163 | 174, 131, 189 |
+| Plain, `group.start` | 174, 189, 191 | 222, 196, 219 |
+
+The runs differ by as much as the versions do, but the new ones are slower in most pairs, by about a tenth. A blocking PyTorch call now holds its tensors, which by itself takes 9 microseconds for two tensors. `Tensor.numpy` takes about 0.5 microseconds more.
