@@ -15,3 +15,5 @@
 That fix also stopped marking after 1,024 failed calls, to bound a list of their inputs. The inputs are now found by address, and the bound is 16,384.
 
 **It also missed receives from a rank that had exited.** Those fail one by one until the program meets an error, and PyTorch's layer never said that it had. Now any error that a process group raises ends all of its messages, as in the plain client, and waits for them. `test_after_a_loss[no_receive_marks_after_the_error]` in `tests/torch_backend/test_losing.py` shows it.
+
+An unbounded wait for every mark was tried in between. Beside three busy threads, the error then took up to 114 s. It now takes 2.4 s.
