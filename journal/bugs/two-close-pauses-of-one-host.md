@@ -1,6 +1,6 @@
 # Two pauses with under 2 s between them failed a call that had time
 
-Models saw it once on real processes, and often in simulations. For two releases the tests accepted the error, though the manual promised otherwise.
+Models saw it once on real processes, and often in simulations. In 0.7.0 the tests accepted the error, though the manual promised otherwise.
 
 **Cause.** The proof that all hosts were alive between the pauses reached a member only when it next asked, once a second. The root also did not deny the first pause while frames to that host
 were still unanswered. And a host counted its own pause as time in which its peers were deaf.

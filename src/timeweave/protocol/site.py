@@ -58,9 +58,9 @@ class Site:
 
         That is an older one if the topology has lost a host of a running group, as after a restore.
         """
-        for fabric in (
-            (self.fabric, *reversed(self.fabrics.values())) if self.has_old_fabrics else ()
-        ):
+        if not self.has_old_fabrics:
+            return self.fabric
+        for fabric in self.fabric, *reversed(self.fabrics.values()):
             index = fabric.topology.index
             if self.host in index and all(map(index.__contains__, hosts)):
                 return fabric

@@ -55,6 +55,7 @@ Delay delay_measure(Spray *spray, Channel *channel, const Receipt *receipt, int 
     *floor = (Floor){fmin(floor->there_s + drift_s, there_s), fmin(floor->back_s + drift_s, back_s), arrived_s, 0};
     region->least_s = region->heard_s ? fmin(region->least_s + DRIFT * fmax(arrived_s - region->heard_s, 0), beyond_s) : beyond_s;
     region->heard_s = arrived_s;
+    floor_follow_slew(floor, back_s, 2 * channel->latency_s, region->least_s, channel->bytes_per_s);
     double hidden_s = fmax((floor->there_s + floor->back_s - region->least_s) / 2 - channel->latency_s, 0);
     double queue_s = there_s - floor->there_s + hidden_s + STAMP_S;
     return (Delay){sent_s, trip_s - fmax(receipt->held_s - MOST_HELD_S, 0), queue_s - spray->noise_s, own_s};
