@@ -177,6 +177,9 @@ class Roll:
     def _post(self, positions: list[int], orders: Orders) -> None:
         site, now = self._context.site, self._context.now()
         peers = [self._peers[position] for position in positions]
+        if self._context.clock.chores.are_behind:
+            site.post_all(filter(None, (peer.way for peer in peers)), orders)
+            return
         if orders.reminder is Reminder.COPY:
             ways = [peer.other_way() or peer.way for peer in peers]
         else:
