@@ -12,9 +12,9 @@ from timeweave.protocol.agree.deadline.cuts import Cuts
 def test_lost_large_probes_show_a_cut_only_if_the_queue_has_room_for_their_bytes(has_room):
     fabric = Mock(mtu=9000, way=lambda *_: b"way")
     fabric.describe.return_value = Mock(rate_bytes_per_s=1e6, round_trip_s=0.001)
-    context, step = Mock(), Mock(unanswered_paths=lambda _: [(0, 1)])
-    context.roster, step.summary.wiring = Mock(me=0, hosts=("a", "b", "c")), 0
-    context.site.fabrics, context.site.serials = [fabric], count()
+    context, step = Mock(), Mock(unanswered_paths=lambda _: [(0, 1)], fabric=fabric)
+    context.roster, context.site.serials = Mock(me=0, hosts=("a", "b", "c")), count()
+    context.clock.chores.are_behind = False
     cuts = Cuts(context)
 
     def post(_, probe):

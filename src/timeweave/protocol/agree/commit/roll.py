@@ -254,6 +254,11 @@ class Roll:
         peers = (peer for peer in self._peers.values() if peer.has_answered_since(since_s))
         return hosts <= {peer.agent[0] for peer in peers if not peer.ranks}
 
+    @property
+    def has_thin_way(self) -> bool:
+        """Whether some member's questions must be spaced out, or they would fill its way."""
+        return any(it.gap_s or (it.reply and it.reply.gap_s) for it in self._peers.values())
+
     def paused(self, now: float) -> list[int]:
         """The hosts that may be, unless there are so many that they are more likely cut off."""
         found = [i for i, peer in self._peers.items() if now > peer.arrived_s + timing.WARN_S]

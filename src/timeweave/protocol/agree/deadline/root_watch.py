@@ -208,9 +208,11 @@ class Watch:
         root, context = self._root, self._context
         before_s = max(self._proven_s, min(first_call_s, context.carried.alive_s))
         self._proven_s = root.roll.alive_s(None)
+        if now < before_s + limits.STALE_PROOF_S or root.roll.has_thin_way:
+            return  # on a thin way, news comes too late for that, and delays the answers
         if self._proven_s > before_s + limits.STALE_PROOF_S:
             root.share_proofs(range(len(context.roster.hosts)))
-        elif now > max(before_s + limits.STALE_PROOF_S, self._posted_s + timing.LONGEST_RETRY_S):
+        elif now > self._posted_s + timing.LONGEST_RETRY_S:
             self._posted_s = now
             for position in root.roll.paused(now):
                 root.share_proofs([position])

@@ -220,14 +220,13 @@ class Versions:
         roster, fabric = self._roster, self._fabric
         if not (self.is_wide and fabric and tree.is_switched(roster, fabric)):
             return {}
-        most = min(  # rounded up, as the sizes of the kinds of call are
-            plan_size(max(limits.SHORT_BYTES, limits.TREE_BYTES_A_RANK * roster.size), roster.size),
-            min(self._plan_s, limits.LONGEST_TREE_S) / tree.seconds_a_byte(roster, fabric),
-        )
+        short = max(limits.SHORT_BYTES, limits.TREE_BYTES_A_RANK * roster.size)
+        quick = min(self._plan_s, limits.LONGEST_TREE_S) / tree.seconds_a_byte(roster, fabric)
+        most = min(plan_size(short, roster.size), quick)  # rounded up, as the kinds' sizes are
         return {
             "all-gather": most,
             "reduce-scatter": min(most, tree.most_sum_bytes(roster, fabric)),
-            "all-to-all": most * (len(roster.hosts) > limits.MOST_DIRECT_HOSTS),
+            "all-to-all": min(short, quick) * (len(roster.hosts) > limits.MOST_DIRECT_HOSTS),
         }
 
     def _may_take_tree(self, key: PlanKey) -> bool:
