@@ -17,6 +17,9 @@ Beyond it a question may wait 2 s, and a look 1 s. A call near its deadline, or 
 
 **Result.** With 600 groups, 0.7.0 failed 242 calls in a round of 42 s. With 800, no call fails now. In a simulation, a call among 450 groups took 23,247 lines of Python and takes 6,822.
 
+The budget was not enough behind a slow link. There 400 groups sent five copies of each repeat, and each probed the queue: 33 times their payload in a simulation, and the calls failed.
+While the budget is overdrawn, nothing is now copied or probed. They then send 1.5 times their payload, and take 10.5 s.
+
 **A wrong guess** was that the agent held all of the growth. With its scans gone a round still took 17 to 24 s, and two thirds of each rank's time was its search of all open calls for shared buffers.
 
-**Costs.** Among hundreds of open calls, a lost message may be repeated up to 2 s later, and a silent host is reported up to 1 s later. `why` names the group that held a rank up from the latest 64 steps only.
+**Costs.** Among hundreds of open calls, a lost message may be repeated up to 2 s later, and a silent host is reported up to 1 s later. A cut of their frames alone is reported at their `timeout_s`, and not after 24 s. `why` names the group that held a rank up from the latest 64 steps only.

@@ -4,7 +4,7 @@ A tester, which is a model, found it. On 65 hosts an all-gather of 133,185 bytes
 
 **Cause.** The limit was compared with the size that is planned for, whose blocks are rounded up to a power of two.
 
-**Fix.** The limit is rounded up in the same way.
+**Fix.** The limit is rounded up in the same way. That of an all-to-all, which the manual does not state, stays as it was.
 
 **Cost.** Some calls of up to 512 KiB start on the tree too. They get their own plan once the tree has lost as long as that takes.
 

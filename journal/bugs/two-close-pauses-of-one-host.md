@@ -18,7 +18,8 @@ An agent that has stalled asks its ranks for a sign of life again after 10 ms, a
 
 **Cost.** One more message to each member after a long silence, and one every 2 s to a paused host. A sender that has paused finds a cut of its frames up to 16 s later, within `timeout_s`.
 
-**What failed.** Telling all members after any silence of 3 s added orders behind full queues, where such silences are usual. Dating silences by the proof of life alone was not built:
+**What failed.** Telling all members after any silence of 3 s added orders behind full queues, where such silences are usual.
+On a way so thin that questions are spaced out, the orders failed one history on 10 of 12 courses, against 2 without them, so none is sent there. Dating silences by the proof of life alone was not built:
 that proof is one-way, so a host that sends but does not hear would have gone unreported beside a stall.
 
 **Left.** A gap that is shorter than a round trip through the queues shows nothing. Pauses that overlap for over 27 s look like [two hosts that are gone](two-pauses.md).
