@@ -8,3 +8,5 @@ A tester, which is a model, found it. An agent got SIGTERM during a step, and wa
 
 **What is no bug.** The error begins "is dead: its agent has stopped", and goes on to say that the rank has exited. Both are true, and `left` is also the kind if the agent does finish stopping.
 A host that gets no new agent is still awaited for the 22 s of a restart, since its agent has announced one.
+
+**Test.** `tests/client/simulation/test_killed_while_stopping.py`, which fails on 0.7.0.
