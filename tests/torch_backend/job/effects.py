@@ -70,11 +70,21 @@ def keeps_its_best_unchecked(job):
     keeps_its_best(job, unchecked=["best"])
 
 
-def adds_noise(job, start=None):
-    batches, weights = iter(range(start or 0, STEPS)), torch.zeros(1)
+def adds_noise(job, start=None, make=iter):
+    batches, weights = make(range(start or 0, STEPS)), torch.zeros(1)
     for _ in job.steps(STEPS, sharded={"weights": weights}):
         weights += np.random.default_rng().random()
         report(next(batches))
+
+
+def adds_noise_and_only_prints_its_first_step(job):
+    say("from", job.step)
+    adds_noise(job)
+
+
+def adds_noise_to_a_generator(job):
+    say("from", job.step)
+    adds_noise(job, make=lambda numbers: (it for it in numbers))
 
 
 def adds_noise_and_starts_its_data_rightly(job):

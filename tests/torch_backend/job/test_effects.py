@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.open_bugs import still_open
 from tests.torch_backend.job.launches import MARKS, assert_same_bits, launch
 
 pytestmark = MARKS
@@ -13,6 +14,8 @@ WITH_NONE = (
     "keeps_its_best:job:crash=7",
     "keeps_its_best_unchecked:job:crash=7",
     "adds_noise:job:crash=7",
+    "adds_noise_and_only_prints_its_first_step:job:crash=7",
+    "adds_noise_to_a_generator:job:crash=7",
     "adds_noise_and_starts_its_data_rightly:job:crash=7",
     "is_wrong_only_once:job:crash=7",
     "records_by_the_clock:job:crash=7",
@@ -86,8 +89,16 @@ def test_an_unchecked_variable_may_start_again(ran):
     assert "`best`" not in ended_well(ran, "keeps_its_best_unchecked:job:crash=7").text
 
 
-def test_noise_does_not_hide_data_that_has_begun_again(ran):
-    assert_all_stop(ran["adds_noise:job:crash=7"], "the iterator `batches` is not named")
+@pytest.mark.parametrize("case", ["adds_noise", "adds_noise_and_only_prints_its_first_step"])
+def test_noise_does_not_hide_data_that_has_begun_again(ran, case):
+    assert_all_stop(ran[f"{case}:job:crash=7"], "the iterator `batches` is not named")
+
+
+@still_open("a generator does not tell where it stands", "^its data began again", AssertionError)
+def test_noise_does_not_hide_a_generator_that_has_begun_again(ran):
+    output = ran["adds_noise_to_a_generator:job:crash=7"]
+    assert output.steps, output
+    assert output.errors or len(output.steps) == 20, "its data began again"
 
 
 @pytest.mark.parametrize("case", ["adds_noise_and_starts_its_data_rightly", "records_by_the_clock"])

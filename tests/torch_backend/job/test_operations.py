@@ -144,7 +144,9 @@ def test_a_move_keeps_unnamed_variables_and_lets_a_background_save_end(moved):
     assert moved.lines("kept") == ["True True True"] * 2 and moved.lines("uploaded"), moved
 
 
-@still_open("a move is a resume, which repeats a step to check it", "repeated", AssertionError)
+@still_open(
+    "a move is a resume, which repeats a step to check it", "^steps were repeated", AssertionError
+)
 def test_a_move_repeats_no_step(moved):
     made = moved.lines("step")
     assert made and len(made) == len(set(made)), "steps were repeated" if made else moved

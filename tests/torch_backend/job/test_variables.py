@@ -25,7 +25,7 @@ def verdict(loop, unchecked=(), is_moved=False):
     seen = SimpleNamespace(noted={}, digests=[], advice="", refusal="", stale=())
 
     def steps(first):
-        variables = Variables(noted := dict(seen.noted))
+        variables = Variables(noted := dict(seen.noted), {})
         variables.find([seen, *NAMED], unchecked, is_step_read=True)
         if first and is_moved:
             variables.take_along()

@@ -22,7 +22,7 @@ UNNAMED = (
 )
 RESTARTED = (
     "a resume at step {step} may have begun its data again: {iterator} is not named in steps(), "
-    "and the program never reads job.step. The Job cannot tell, since {entries} came out "
+    "and seems not to start at job.step. The Job cannot tell, since {entries} came out "
     "differently in each of three tries. Start the data at job.step, and seed all generators"
 )
 UNREPEATABLE = (

@@ -57,7 +57,7 @@ class Search:
         self._functions: set[FunctionType] = set()
         self._callees: dict[str, set[CodeType]] = {}  # by name
         self._owners: list[Place] = []  # of bound methods, which may have a better name elsewhere
-        self._iterators: list[str] = []
+        self.iterators: list[Place] = []
         self.places: list[Place] = []
         self.loaded: set[str] = set()
         frames, self._scopes = own_frames(), read_scopes()
@@ -83,8 +83,8 @@ class Search:
 
     def name_iterator(self) -> str:
         """One that may give the loop its data, or nothing."""
-        if self._iterators:
-            return f"the iterator `{self._iterators[0]}`"
+        if self.iterators:
+            return f"the iterator `{self.iterators[0].label}`"
         is_loaders = (issubclass(type(it), _BaseDataLoaderIter) for it in gc.get_objects())
         return "the iterator of a DataLoader" * any(is_loaders)
 
@@ -143,7 +143,7 @@ class Search:
             self.places.append(place)
             self._visit_members(it, place)
         elif not self._visit_code(it, place) and _is_iterator(it):
-            self._iterators.append(place.label)
+            self.iterators.append(place)
 
     def _visit_members(self, container: Any, place: Place) -> None:
         """Those that are the program's functions or objects, such as callbacks."""

@@ -21,6 +21,7 @@ from collections import deque
 from collections.abc import Callable, Collection, Container, Iterable
 from contextlib import suppress
 from numbers import Number
+from operator import length_hint
 from pathlib import PurePath
 from typing import Any, NamedTuple
 
@@ -63,9 +64,13 @@ Digests = tuple[tuple[str, int], ...]
 
 
 class Variables:
-    """`noted` is part of the image, and is kept up to date."""
+    """The arguments are part of the image, and are kept up to date.
 
-    def __init__(self, noted: Noted) -> None:
+    `left` is the number of items that each of the loop's iterators has yet to give, if it tells.
+    """
+
+    def __init__(self, noted: Noted, left: dict[str, int]) -> None:
+        self._left, self._iterators = left, list[Place]()
         self._noted, self._first = noted, Noted()
         self._watched: dict[str, Place] = {}
         self._carried, self._lasting = set[str](), set[str]()
@@ -86,8 +91,21 @@ class Variables:
         self._watched = {key: self._watched[key] for key in now}
         self.stale = self._stale_in(now, self._noted)
         self._values.clear()
-        if not (is_step_read or any(isinstance(it, DataLoader) for it in named)):
-            self.restarted = search.name_iterator()
+        if not any(isinstance(it, DataLoader) for it in named):
+            self._iterators = search.iterators
+            left = self._count_left()
+            if again := [it for it, count in left.items() if 0 < self._left.get(it, 0) < count]:
+                self.restarted = f"the iterator `{again[0]}`"
+            elif not is_step_read:
+                self.restarted = search.name_iterator()
+
+    def _count_left(self) -> dict[str, int]:
+        scopes, left = read_scopes() if self._iterators else {}, {}
+        for place in self._iterators:
+            with skipping_odd_objects():
+                it = place.slot.get(scopes)
+                left[place.label] = length_hint(it) - getattr(it, "_num_yielded", 0)  # a loader's
+        return left
 
     def take_along(self) -> None:
         """For a move, before its first step. Objects cannot be loaded, and are given up."""
@@ -125,6 +143,7 @@ class Variables:
         """For a new image. Returns the digests of those that the last one noted, and any advice."""
         now = self._read()
         digests = self._digests(now)
+        self._left |= self._count_left()
         new = [key for key, it in now.items() if key not in self._noted and it != self._first[key]]
         for key, it in now.items():
             if key in new or (key in self._noted and self._noted[key].digest != it.digest):
