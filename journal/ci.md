@@ -91,3 +91,5 @@ All tests but the simulations were also run in sixteen parts, each confined to t
 
 Two tests failed in a fresh clone by measuring a shaped link 5.4% and 12% slow, and passed alone. One ran among the other cluster tests, and the other beside the simulations.
 A token bucket loses rate whenever its timer or its packets wait for a busy core. Both now have the mark `calibration`, and run after every other part has ended. Their limits are unchanged.
+
+With the first fixes of 0.8.0, `.ci/run` took 1,172 s beside some other work. The simulations took 867 s, the cluster tests 844 s, and the calibration 107 s after them.

@@ -20,3 +20,5 @@ A doubtful backup stops a start of all, with both remedies in the message. Besid
 **Cost.** An operator who restores and starts over an hour later must restore again. So must one who restores on an empty or outdated disk beside a sound majority. Neither applies if no other disk has data.
 
 **What is left.** The operator restores while the others are running but out of reach, against step 1, and all restart within the hour. The backup is then put in force, as was asked.
+
+A model tester reported the refusal on an empty disk as a bug, since 0.7.0 accepted that. It stays: an old restore on an empty disk looks just the same. The changelog has the step.
