@@ -188,10 +188,18 @@ def keeps_the_time_unchecked(job):
 
 
 def keeps_the_time_and_an_unnamed_count(job):
-    clock, named, unnamed = {}, torch.zeros(1), itertools.count()
+    clock, named, unnamed = {}, [], itertools.count()
     for _ in count(job, sharded={"clock": clock, "named": named}):
         clock["now"] = time.monotonic_ns()
-        named += next(unnamed)
+        named.append(next(unnamed))
+
+
+def tests_the_time_and_keeps_an_unnamed_count(job):
+    named, unnamed = [], itertools.count()
+    for _ in count(job, sharded={"named": named}):
+        assert time.monotonic() > 0
+        named.append(next(unnamed))
+    say("counted", named == list(range(STEPS)))
 
 
 def goes_wrong_later(job):

@@ -4,6 +4,7 @@ import signal
 
 import pytest
 
+from tests.open_bugs import still_open
 from tests.torch_backend.job.launches import MARKS, assert_same_bits, launch
 
 pytestmark = [*MARKS, pytest.mark.any_torch]
@@ -36,6 +37,7 @@ WITH_NONE = (
     "keeps_the_time:job:crash=7",
     "keeps_the_time_unchecked:job:crash=7",
     "keeps_the_time_and_an_unnamed_count:job:trial=4",
+    "tests_the_time_and_keeps_an_unnamed_count:job:crash=7",
     "goes_wrong_later:job",
     "holds_a_port:job:trial=4",
     "reads_a_file_that_it_opened_first:own:crash=7",
@@ -137,6 +139,13 @@ def test_the_time_in_the_state_raises_no_false_alarm(ran):
 def test_nor_does_it_hide_unnamed_state(ran):
     output = ran["keeps_the_time_and_an_unnamed_count"]
     assert_all_raise(output, "StateError", "at step 4", ": 'named' differed on ranks 0")
+
+
+@still_open("a loop that tests a clock has its lists excused", "^the list is wrong", AssertionError)
+def test_a_loop_that_tests_a_clock_hides_no_unnamed_state(ran):
+    output = ran["tests_the_time_and_keeps_an_unnamed_count"]
+    assert "False" not in output.lines("counted"), "the list is wrong"
+    assert output.errors or output.lines("counted"), output
 
 
 def test_a_program_may_choose_the_steps_of_its_trials(ran):

@@ -30,7 +30,7 @@ from torch import Tensor, nn
 from torch.utils.data import DataLoader
 
 from timeweave.client.elastic.recovery import digest_of
-from timeweave.client.torch.job import reading, values
+from timeweave.client.torch.job import values
 from timeweave.client.torch.job.pickling import from_bytes, to_pieces
 from timeweave.client.torch.job.places import MISSING, Place, read_scopes, skipping_odd_objects
 from timeweave.client.torch.job.search import CONTAINERS, MOST_DEPTH, MOST_ITEMS, Search
@@ -86,7 +86,7 @@ class Variables:
         search = Search(named, unchecked)
         self._watched = {it.key: it for it in search.places if it.is_read}
         self._carried, self._lasting = search.carried, search.lasting
-        self.reads_clock = bool(search.loaded & reading.CLOCKS)
+        self.reads_clock = search.goes_by_clock
         self._first = now = self._read()
         self._watched = {key: self._watched[key] for key in now}
         self.stale = self._stale_in(now, self._noted)
