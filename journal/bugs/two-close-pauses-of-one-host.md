@@ -6,7 +6,7 @@ Models saw it once on real processes, and often in simulations. In 0.7.0 the tes
 were still unanswered. And a host counted its own pause as time in which its peers were deaf.
 
 **Fix.** When a proof that was over 8 s old is renewed, the root tells all members at once, and they tell their ranks. It also sends proofs to a paused host, which finds them as it wakes.
-An agent that has stalled asks its ranks for a sign of life again after 10 ms, and leaves its own stall out of a peer's deafness.
+An agent that has stalled asks its ranks for a sign of life again after 10 ms, and leaves its own stall out of a peer's deafness while some host is silent.
 
 | Story, with an ample `timeout_s` | 0.7.0 | Now |
 |---|---|---|
@@ -16,9 +16,10 @@ An agent that has stalled asks its ranks for a sign of life again after 10 ms, a
 | A pause 0.5 s after a long restart | Fails on some courses | Fails on 8 of 24 |
 | The root's pause first, 0.5 s apart, behind queues of 0.5 s | Fails | Fails |
 
-**Cost.** One more message to each member after a long silence, and one every 2 s to a paused host. A sender that has paused finds a cut of its frames up to 16 s later, within `timeout_s`.
+**Cost.** One more message to each member after a long silence, and one every 2 s to a paused host.
 
-**What failed.** Telling all members after any silence of 3 s added orders behind full queues, where such silences are usual.
+**What failed.** Always leaving an agent's own stall out of a deafness put off the error of a real cut, from 35 s to 41.5 s, as a second tester found.
+Telling all members after any silence of 3 s added orders behind full queues, where such silences are usual.
 On a way so thin that questions are spaced out, the orders failed one history on 10 of 12 courses, against 2 without them, so none is sent there. Dating silences by the proof of life alone was not built:
 that proof is one-way, so a host that sends but does not hear would have gone unreported beside a stall.
 

@@ -57,6 +57,14 @@ def require_a_timely_error(job: Job, until_s: float) -> None:
     require_the_rule(job)
 
 
+def require_success(job: Job, until_s: float) -> None:
+    """For a story that may show an open bug. An error that breaks the rule is another bug."""
+    job.network.run(until_s, lambda: not job.running)
+    require_the_rule(job)
+    errors = [client.failure for client in job.clients if client.failure]
+    require(not errors, f"the call failed: {errors}")
+
+
 def also_at_the_default(test: Callable[..., None]) -> Callable[..., None]:
     """With the default, the story's calls may fail, but they must keep to the rule."""
 

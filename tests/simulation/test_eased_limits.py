@@ -8,6 +8,7 @@ from tests.open_bugs import still_open
 from tests.simulation.default_timeout import (
     also_at_the_default,
     require_a_timely_error,
+    require_success,
     require_the_rule,
 )
 from tests.simulation.healing import LongCall
@@ -48,9 +49,14 @@ def test_on_ways_with_no_queue_a_fifth_of_a_second_is_enough(first, second):
     assert not job.run(FAULT_S + 45)
 
 
-@still_open("no answer from the members gets through the root's full queue", "^the call failed")
+@still_open(
+    "no answer from the members gets through the root's full queue",
+    "^the call failed.*h0.*(gave no sign of life|was cut off)",
+)
 def test_so_is_half_a_second_after_a_pause_of_the_root_in_a_long_step():
-    require(not pauses_twice(0, 3, apart_s=0.5).errors(), "the call failed")
+    job = pauses_twice(0, 3, apart_s=0.5)
+    require_success(job, job.began_s + 400)
+    assert not job.running
 
 
 def test_with_no_moment_between_them_they_fail_it_within_30_s_of_the_first():
@@ -58,7 +64,10 @@ def test_with_no_moment_between_them_they_fail_it_within_30_s_of_the_first():
     require_a_timely_error(job, job.began_s + 30.5)
 
 
-@still_open("the call's timer runs from the last proof that the rank was late", "^the call failed")
+@still_open(
+    "the call's timer runs from the last proof that the rank was late",
+    "^the call failed.*h0 .rank 0. fell silent",
+)
 @with_any_luck
 def test_pauses_may_last_27_s_while_a_rank_is_late():
     for at_s in FAULT_S + 12.91, FAULT_S + 13.81:
@@ -66,7 +75,7 @@ def test_pauses_may_last_27_s_while_a_rank_is_late():
         job.network.at(FAULT_S, partial(setattr, job.clients[4], "is_late", True))
         job.stall(0, at_s, 14)
         job.stall(1, at_s + 13, 13.9)
-        require(not job.run(at_s + 35), "the call failed")
+        require_success(job, at_s + 35)
 
 
 @pytest.mark.parametrize("at_s", [FAULT_S + 12.91, FAULT_S + 13.81])

@@ -12,6 +12,7 @@ from tests.simulation.crawling import run_crawling, slow_port
 from tests.simulation.default_timeout import (
     also_at_the_default,
     require_a_timely_error,
+    require_success,
     require_the_rule,
 )
 from tests.simulation.healing import LongCall, crawl, run_healing
@@ -271,16 +272,31 @@ def pause_just_after_a_long_restart(is_ample: bool) -> LongCall:
     return job
 
 
-@still_open("the proof that all have resumed waits behind the first frames", "^the call failed")
+@still_open(
+    "the proof that all have resumed waits behind the first frames",
+    "^the call failed.*(its agent|not every host and rank answered)",
+)
 @with_any_luck
 def test_a_pause_just_after_a_long_restart_costs_only_time():
-    require(not pause_just_after_a_long_restart(is_ample=True).errors(), "the call failed")
+    job = pause_just_after_a_long_restart(is_ample=True)
+    require_success(job, job.began_s + 400)
+    assert not job.running
 
 
-def test_at_the_default_it_may_fail_the_call_in_time():
-    job = pause_just_after_a_long_restart(is_ample=False)
+@pytest.mark.parametrize("is_ample", [True, False])
+def test_a_pause_just_after_a_long_restart_costs_only_time_or_fails_a_call_in_time(is_ample):
+    """The moment between the two may be too short to show every host to be alive."""
+    job = pause_just_after_a_long_restart(is_ample)
     assert all(after_s < 4 + 30 for after_s, _ in job.errors())
     require_the_rule(job)
+
+
+def test_a_senders_own_pause_does_not_put_off_the_error_of_a_host_that_frames_do_not_reach():
+    job = LongCall(6, is_ample=True)
+    job.at(0, drop_large_packets, 3)
+    for sender in 0, 1, 2, 4:
+        job.pause(sender, 3, 8)
+    assert job.errors()[-1][0] < 32
 
 
 def test_a_host_behind_a_queue_of_8_s_hears_in_time_after_a_long_restart():

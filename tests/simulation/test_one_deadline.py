@@ -9,7 +9,11 @@ from unittest.mock import Mock
 import pytest
 
 from tests.open_bugs import still_open
-from tests.simulation.default_timeout import also_at_the_default, require_a_timely_error
+from tests.simulation.default_timeout import (
+    also_at_the_default,
+    require_a_timely_error,
+    require_success,
+)
 from tests.simulation.healing import LongCall
 from tests.simulation.job import Job, ample_s, require
 from tests.simulation.luck import with_any_luck
@@ -261,12 +265,15 @@ def test_two_pauses_of_nearly_fifteen_seconds_each_fail_a_call_in_time():
     require_a_timely_error(job, FAULT_S + 30.5)  # ranks call up to 0.5 s after a commit
 
 
-@still_open("until they end, they look like two hosts that are gone", "^the call failed")
+@still_open(
+    "until they end, they look like two hosts that are gone",
+    "^the call failed.*h3.*gave no sign of life",
+)
 def test_two_pauses_of_nearly_fifteen_seconds_each():
     job = TimedJob().allow(60)
     job.stall(3, FAULT_S, 14.9)
     job.stall(0, FAULT_S + 14.8, 14.9)
-    require(not job.run(FAULT_S + 60), "the call failed")
+    require_success(job, FAULT_S + 60)
 
 
 @pytest.mark.parametrize("fault", ["stall", "cut"])

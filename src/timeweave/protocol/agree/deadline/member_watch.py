@@ -339,7 +339,9 @@ class Lookout:
         hosts = (roster.hosts[blamed],)
         if cut_s:
             since_s = now - min(max(cut_s.values()), moved_s)
-            # While it stood still itself it repeated no frame, so that time shows no cut.
-            since_s += self._context.clock.stood_still_s(since_s, limits.LONGER_THAN_A_PAUSE_S)
+            roots = self._root_trouble()
+            if self._root_silence(now) or (roots and roots.cause == SILENT):
+                # Its own pause and then its peer's look like one cut. A loss has its own limit.
+                since_s += self._context.clock.stood_still_s(since_s, limits.LONGER_THAN_A_PAUSE_S)
             return Trouble(since_s, limits.DEAF_S, reason, hosts, cause=CUT)
         return Trouble(now - longest_s, inf, reason, hosts)  # its connection may yet have its turn
