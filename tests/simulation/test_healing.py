@@ -318,3 +318,15 @@ def test_a_dip_of_one_sender_fails_no_long_call_before_22_s():
     job.at(9, slow_port, 2, (0,), 0.015)
     job.at(9 + 21, slow_port, 2, (0,), 1)
     require(not job.errors(), "it failed while the dip lasted")
+
+
+@still_open(
+    "probes begin only once the senders have woken", "^the error came late.*no data through"
+)
+def test_a_host_that_frames_do_not_reach_is_reported_in_30_s_though_its_senders_pause():
+    job = LongCall(6, is_ample=True)
+    job.at(0, drop_large_packets, 3)
+    for sender in 0, 1, 2, 4:
+        job.pause(sender, 9, 13)
+    after_s, error = job.errors()[-1]
+    require(after_s < 30, f"the error came late, after {after_s:.0f} s: {error}")
