@@ -211,7 +211,7 @@ def test_its_planted_bug_is_caught(scenario, monkeypatch):
         scenario()
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", [*range(8), 107, 158])
 def test_a_random_story_keeps_the_states_equal(seed):
     elastic.run_story(seed)
 

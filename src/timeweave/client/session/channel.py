@@ -782,7 +782,8 @@ class Channel:
         if any(each.phase is RESUMING for each in ancestors):  # first, as it leads to the others
             return True
         # A parent that has ended resumes no more, so it knows nothing of restarts since.
-        if self._has_a_new_agent and any(each.failure for each in ancestors):
+        has_failed = any(each.failure for each in ancestors)  # under `run`, that ends it too
+        if self._has_a_new_agent and has_failed and not self._family.is_under_run:
             return True
         has_departure = any(each.departure for each in ancestors)
         return self._is_outdated() or (has_departure and self._has_lost_an_agent(verdict))
