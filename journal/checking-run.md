@@ -121,3 +121,8 @@ A model that wrote none of those recorded 341 faults in nine launches on 8 hosts
   new leader takes that agent for paused. Having the ranks repeat the notice cured six simulated cases, but has not run on a testbed, and is not merged.
 
 Another model then recorded 161 faults and 4,504 steps in five launches of 151efea0, with seeds 9101 to 9105, and found no violation. None of those five had `--processes`, which had shown the last fault.
+
+## A false alarm of the random stories
+
+Seed 233 on 94b63813 reports "a step that counts was not applied". A rank whose agent had crashed came back three generations later, applied the step that it had missed, and then copied the later state from the others.
+The check took that late `apply` for proof that the rank had never left. Its state had the right digest, and all other checks held. Seed 116 gave the same words once on a later tree. It no longer does, and was not looked into.

@@ -38,7 +38,7 @@ After a failure the carried numbers are not loaded: the search is a net with hol
 ## The verdict
 
 0.7.0 accepted a resume whose second try agreed with the original, as a fluke. The fluke that a tester found was an old answer in a socket, which the first try had used up. Such a job now stops.
-A clock or a signal excuses only named dicts and lists, which are where programs keep records. Weights are excused only if all three tries differ.
+A signal excuses only named dicts and lists, which are where programs keep records. A clock did so too until ddb71c61, but that hid unnamed state, and was undone. Weights are excused only if all three tries differ.
 
 ## Signals
 

@@ -6,8 +6,9 @@ Found by a tester, a model that had written none of the code, in release 0.7.0.
 
 **Cause.** Both resumed workers were too young to evaluate, so they agreed with each other, which was taken for proof of unnamed state.
 
-**Fix.** If the loop's code compares a clock's reading or formats the date, a difference in a named dict or list only warns. All other names are still checked. The first form excused any loop that read a clock. A checker, a model, showed that this let an unnamed count spoil a named list in a loop that merely stored the time.
+**Tried.** A difference in a named dict or list only warned if the loop read a clock. A checker, a model, showed that an unnamed count could then spoil a named list, where 0.7.0 stopped the job.
+Excusing only a loop that tests a clock (ddb71c61) narrowed that, and did not close it: the results alone cannot tell unnamed state from a record that goes by the clock.
 
-**Cost.** In such a loop, unnamed state that shows only in a dict or a list brings a warning and no error, where 0.7.0 stopped the job. That is open: the results alone cannot tell it from a record that goes by the clock.
+**Fix.** None. A wrong list is worse than a false stop, so the change was undone. Listing the name in `unchecked` avoids the stop.
 
-**Test.** `test_chance_or_the_clock_alone_only_brings_a_warning` in `tests/torch_backend/job/test_effects.py`. `test_a_loop_that_tests_a_clock_hides_no_unnamed_state` in `tests/torch_backend/job/test_programs.py` is expected to fail.
+**Test.** `test_so_does_a_record_that_goes_by_the_clock` is expected to fail. `test_a_loop_that_tests_a_clock_hides_no_unnamed_state` guards against the change's return.

@@ -101,11 +101,20 @@ def test_noise_does_not_hide_a_generator_that_has_begun_again(ran):
     assert output.errors or len(output.steps) == 20, "its data began again"
 
 
-@pytest.mark.parametrize("case", ["adds_noise_and_starts_its_data_rightly", "records_by_the_clock"])
-def test_chance_or_the_clock_alone_only_brings_a_warning(ran, case):
-    output = ran[f"{case}:job:crash=7"]
+def assert_only_warns(output):
     assert output.codes == [0, 0] and len(output.steps) == 20, output
     assert "cannot be checked" in output.text
+
+
+def test_chance_alone_only_brings_a_warning(ran):
+    assert_only_warns(ran["adds_noise_and_starts_its_data_rightly:job:crash=7"])
+
+
+@still_open("two young workers agree with each other", "^it was stopped", AssertionError)
+def test_so_does_a_record_that_goes_by_the_clock(ran):
+    output = ran["records_by_the_clock:job:crash=7"]
+    assert "StateError" not in output.text, "it was stopped for unnamed state"
+    assert_only_warns(output)
 
 
 def test_a_repeat_that_differs_stops_the_job_though_the_next_agrees(ran):

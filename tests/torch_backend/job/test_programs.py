@@ -4,7 +4,6 @@ import signal
 
 import pytest
 
-from tests.open_bugs import still_open
 from tests.torch_backend.job.launches import MARKS, assert_same_bits, launch
 
 pytestmark = [*MARKS, pytest.mark.any_torch]
@@ -141,7 +140,6 @@ def test_nor_does_it_hide_unnamed_state(ran):
     assert_all_raise(output, "StateError", "at step 4", ": 'named' differed on ranks 0")
 
 
-@still_open("a loop that tests a clock has its lists excused", "^the list is wrong", AssertionError)
 def test_a_loop_that_tests_a_clock_hides_no_unnamed_state(ran):
     output = ran["tests_the_time_and_keeps_an_unnamed_count"]
     assert "False" not in output.lines("counted"), "the list is wrong"

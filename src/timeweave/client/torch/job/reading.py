@@ -22,7 +22,6 @@ CLOCKS = frozenset(
     for dot in ("", ".")
     for unit in ("", "_ns")
 )
-CALENDARS = frozenset({"strftime", ".strftime", "ctime", ".ctime", ".now"})  # which change seldom
 GROWING = frozenset({".append", ".extend", ".appendleft", ".add_", ".sub_", ".mul_", ".lerp_"})
 RESETTING = frozenset({".clear", ".zero_", ".fill_", ".copy_"})
 ORDERS = "<", "<=", ">", ">="
@@ -41,7 +40,6 @@ class Uses:
     # a list of what has been done. So may it on one that every turn of the loop stores.
     derived: set[str] = field(default_factory=set)
     timed: set[str] = field(default_factory=set)  # it is stored from a clock
-    timing: set[str] = field(default_factory=set)  # a clock or its reading, which the code tests
 
     def add(self, other: Uses, but: Iterable[str] = ()) -> None:
         for it in fields(self):
@@ -176,10 +174,6 @@ class _Flow:
                     uses.exposed.add(name)
                     self._classify(at, name, counters, uses)
         uses.timed = self._timed(sorted(stored))
-        for test in (it for it in stored if self._kind(it) == "COMPARE_OP"):
-            parts = (it for it in range(max(test - 32, 0), test) if self._holds(test, it))
-            tested = {name for it in parts for name in self._names(it, is_store=False)}
-            uses.timing |= {f".{it.lstrip('.')}" for it in tested & (CLOCKS | uses.timed)}
         if head in stored:
             uses.derived |= stored[head] - uses.exposed
         return uses

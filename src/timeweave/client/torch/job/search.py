@@ -59,7 +59,6 @@ class Search:
         self._owners: list[Place] = []  # of bound methods, which may have a better name elsewhere
         self.iterators: list[Place] = []
         self.places: list[Place] = []
-        self.goes_by_clock = False  # so two resumes may agree with each other, by their age alone
         frames, self._scopes = own_frames(), read_scopes()
         for frame in frames:
             code, uses = frame.f_code, reading.of_loop(frame.f_code, frame.f_lasti)
@@ -93,7 +92,6 @@ class Search:
         new = sorted(it for it in uses.loaded - but - shared.loaded if it in space)
         shared.add(uses, but)
         self._parts.add(uses)
-        self.goes_by_clock |= bool(uses.timing or uses.loaded & reading.CALENDARS)
         for name in new:
             slot = Global(space, name)
             self._visit(Place(str(space.get("__name__")), name, name, slot, shared))

@@ -78,7 +78,7 @@ class Variables:
         self._values: dict[str, Any] = {}  # as last read
         self._read_s = [clock() for clock in CLOCKS]
         self.stale: tuple[str, ...] = ()
-        self.restarted, self.reads_clock = "", False
+        self.restarted = ""
 
     def find(self, named: Collection[Any], unchecked: Collection[str], is_step_read: bool) -> None:
         """Call it from the loop's first turn."""
@@ -86,7 +86,6 @@ class Variables:
         search = Search(named, unchecked)
         self._watched = {it.key: it for it in search.places if it.is_read}
         self._carried, self._lasting = search.carried, search.lasting
-        self.reads_clock = search.goes_by_clock
         self._first = now = self._read()
         self._watched = {key: self._watched[key] for key in now}
         self.stale = self._stale_in(now, self._noted)
