@@ -14,7 +14,8 @@ Two hosts with 28 groups sent 4.5 to 6 times their payload, and failed calls tha
 | No window for a step that is alone, and one for the rest | Not built | Many jobs with one brief step each collapse a shared uplink in the same way |
 | One relay's flow for all brief steps, with frames waiting at their channels | 19 s, and 1.2 times the payload | Its target queue was one datagram's time, so links ran empty. By reading, a barrier to the same peer also waits behind the whole backlog |
 | One window for all brief steps, with frames waiting ahead of their channels | 15.2 and 13.3 s, and 1.2 times | One job's slow peer closed it for all: another job's call of 0.03 s took 36 s |
-| **The same for each job** | The same | Chosen |
+| The same for each job | The same | A slow host held up the job's calls between healthy hosts, for 2.4 to 4.7 s |
+| **The same for each job and set of hosts** | 13.2 and 12.5 s, and 1.1 times | Chosen |
 
 ## The design
 
@@ -22,10 +23,12 @@ Two hosts with 28 groups sent 4.5 to 6 times their payload, and failed calls tha
 - A flow with no timetable *needs* its backlog, up to 256 KiB. As for a paced flow, a window far below its need has a longer target queue and smaller cuts. That keeps slow links full, and also keeps a relay's window open on a lossy cable.
 - A step that finds the window empty opens it to its own size, but to no more than four times what it was. So a lone step leaves at once as before, unless the last ones met congestion.
 - It opens to at most 0.2 s of a slow path. With 256 KiB, the first round of the simulated case had a queue of 1.8 s and took 1.59 times its bound. With the cap it has 0.3 s, and takes 1.28 times.
+- It opens less by what the host's other such windows have under way. In a simulated mesh of 25 pairs with two groups each, hosts send 1.75 times the payload with this rule, and 2.1 without. With no windows it was 3.6, and with one for the job 1.6.
+- Losses with no queue to be seen do not cut it below 256 KiB. Without this rule, four calls over a simulated cable that loses half took 8 to 14 s, and with it 1.6 to 3.5 s.
 - Steps whose frames average under 2 KiB skip the window while under 256 KiB of their kind is in flight. So a barrier waits for no payloads.
 
 ## What is left
 
 The agents' own messages have no window. In the simulated case, 100 groups of 48 KiB take 1.9 to 2.1 times their bound, and those messages are a quarter of the payload.
 
-Within one job, a brief step to healthy peers still takes turns with that job's brief steps to a slow one.
+The mesh above still sends over 1.5 times its payload, and gets healthy uplinks rated slow. Brief steps of one window take turns whatever their priorities.

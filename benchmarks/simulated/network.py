@@ -23,6 +23,7 @@ COUNTERS = (
     *("events", "packets", "retransmissions", "tail_probes", "timeouts", "lost_syns"),
     *("lost_datagrams", "connections"),
 )
+BYTES = "sent_bytes", "dropped_bytes"
 WIRE_FIELDS = (
     *("rate", "latency_s", "room_bytes", "free_s", "bytes", "drops", "longest_s", "loss"),
     "head",
@@ -37,7 +38,7 @@ MOST_LINKS, MOST_HASHED_LINKS = 2**16 - 1, 16
 class State(ctypes.Structure):
     _fields_ = (
         *((name, ctypes.c_double) for name in ("now_s", "jitter_s", "least_rto_s")),
-        *((name, ctypes.c_int64) for name in (*COUNTERS, "train_packets")),
+        *((name, ctypes.c_int64) for name in (*COUNTERS, *BYTES, "train_packets")),
     )
 
 

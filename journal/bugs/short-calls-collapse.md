@@ -6,7 +6,7 @@ Found by a tester, a model that had written none of the code.
 
 **Cause.** Brief steps had no window, and their overdue bursts went again at once.
 
-**Fix.** A job's brief steps share one window on each host, and take turns in it. See [the decision](../every-byte-passes-a-window.md). The same calls now take 13 to 15 s, and 1.2 times the payload is sent.
+**Fix.** A job's groups with the same hosts share one window for their brief steps, and take turns in it. See [the decision](../every-byte-passes-a-window.md). The same calls now take 13 to 15 s, and 1.2 times the payload is sent.
 
 **Cost.** A brief step may wait for others of its job. One that is alone leaves at once, as before.
 

@@ -6,7 +6,7 @@ Found by a tester, a model that had written none of the code.
 
 **Cause.** Brief steps had no window. The other job's window closed on the losses that they caused.
 
-**Fix.** A job's brief steps share one window on each host, and take turns in it. See [the decision](../every-byte-passes-a-window.md). The call now takes 3.8 to 4.4 s.
+**Fix.** A job's groups with the same hosts share one window for their brief steps, and take turns in it. See [the decision](../every-byte-passes-a-window.md). The call now takes 3.8 to 4.4 s.
 
 **Cost.** As for [the collapse](short-calls-collapse.md).
 

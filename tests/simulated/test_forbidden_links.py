@@ -5,6 +5,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 
 import msgspec
+import pytest
 
 from tests.agent.test_routes import simulated, spare, uplink, used
 from tests.open_bugs import still_open
@@ -73,6 +74,7 @@ def test_a_spine_that_one_job_avoids_stays_open_to_another_on_its_hosts():
 
 
 @still_open("the coordinator knows only what its own host spares", "^called dead")
+@pytest.mark.breaks("ratings")
 def test_a_spine_that_a_job_on_other_hosts_avoids_is_not_called_dead():
     with racks() as them:
         blue = job(them, "blue", (0, 2))
@@ -105,6 +107,7 @@ def test_a_link_whose_drain_is_undone_is_used_before_it_could_be_called_dead():
 
 
 @still_open("a full port's queue is blamed on the receivers' links", "^rated slow")
+@pytest.mark.breaks("ratings")
 def test_one_host_that_sends_to_all_others_in_turn_gets_no_healthy_link_rated_slow():
     with contest(leaves(3, 3), slowdown=4000) as them:
         pairs = [them.group("all-to-all", (4, peer), 480 << 10) for peer in range(8) if peer != 4]

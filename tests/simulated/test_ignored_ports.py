@@ -57,6 +57,7 @@ def test_steps_go_round_a_dead_uplink(seed):
     assert result.ok and min(step.time_s for step in result.steps[-3:]) < 3 * result.steps[2].time_s
 
 
+@pytest.mark.breaks("thrift")  # it sends 1.6 to 1.7 times the payload
 def test_steps_go_round_a_dead_uplink_by_the_only_pair_of_hosts_that_avoids_it():
     """Between the last rack and the rest, only one pair's addresses hash round it both ways."""
 

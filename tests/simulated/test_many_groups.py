@@ -63,11 +63,50 @@ def test_short_calls_leave_another_job_a_share(hosts, block_bytes):
         assert other.start().wait_s() < 3 * alone_s + 2
 
 
-def test_one_jobs_slow_peer_does_not_hold_up_another_jobs_short_calls():
+@pytest.mark.breaks("thrift", "ratings")
+def test_short_calls_to_many_peers_do_not_drown_either():
+    """Each pair of hosts has a window of its own."""
+    with contest(racks(5, 2, 10, "ecmp"), slowdown=1000) as scene:
+        ends = list(product(range(5), range(5, 10)))
+        groups = [group for hosts in ends for group in pairs(scene, 2, hosts, 240 * KIB)]
+        network, payload_bytes = ready(scene), len(groups) * 240 * KIB
+        time_s = max(group.wait_s() for group in [group.start() for group in groups])
+        assert time_s < 2.2 * payload_bytes / (2 * 10e9 / 8 / 1000)
+        assert from_hosts(network) < 2.7 * 2 * payload_bytes  # with no windows, it is 3.6 times
+
+
+@pytest.mark.breaks("thrift")  # it sends 1.6 times the payload
+def test_short_calls_fill_a_long_link():
+    """It holds half of their bytes, and a round trip takes 0.26 s."""
+    links = Link("a", "s", 100, 65), Link("b", "s", 100, 65)
+    topology = Topology((Host("a"), Host("b")), links, (Switch("s"),), "ecmp")
+    with contest(topology, slowdown=1000) as scene:
+        groups = pairs(scene, 32, (0, 1), 200 * KIB)
+        for _ in range(2):
+            ready(scene)
+            time_s = max(group.wait_s() for group in [group.start() for group in groups])
+        print("LONG", time_s)
+        assert time_s < 2.5
+
+
+@pytest.mark.breaks("quiet")  # a few hundred bytes, while the cable still loses half
+def test_short_calls_do_not_crawl_on_a_lossy_cable():
+    loss = Fault("lossy-link", 0, tail="r1s0", head="leaf1", loss=0.5)
+    with contest(racks(1, 2, 100, "ecmp"), slowdown=1000, faults=[loss], jitter_s=1e-3) as scene:
+        groups = pairs(scene, 4, (0, 1), 200 * KIB)
+        scene.alone_s(*groups)
+        scene.begin_faults()
+        for _ in range(3):
+            time_s = max(group.wait_s() for group in [group.start() for group in groups])
+            assert time_s < 6.5  # with a window of one datagram, it is 8 to 14 s
+
+
+@pytest.mark.parametrize("job", ["job", "other"])
+def test_a_slow_peer_does_not_hold_up_short_calls_that_lack_it(job):
     slow = Fault("degrade-link", 0, tail="r1s0", head="leaf1", factor=0.02)
     with contest(racks(2, 2, 100, "ecmp"), slowdown=1000, faults=[slow]) as scene:
         groups = pairs(scene, 16, (0, 2), 240 * KIB)
-        (other,) = pairs(scene, 1, (0, 1), 240 * KIB, job="other")
+        (other,) = pairs(scene, 1, (0, 1), 240 * KIB, job=job)
         (alone_s,) = scene.alone_s(other)
         scene.begin_faults()
         for group in groups:

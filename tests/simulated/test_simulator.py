@@ -37,6 +37,7 @@ def test_a_seed_replays_a_run_and_another_does_not():
     assert replayed(simulate(replace(scene, seed=2))) != first
 
 
+@pytest.mark.breaks("ratings")  # uplinks, whose queues overflow
 def test_trains_take_far_fewer_events_and_about_as_long_and_their_losses_are_repaired():
     scene = Scene(replace(WORKLOAD, size=32 << 20), steps=1)
     packets, trains = (simulate(replace(scene, train_packets=n)).steps[-1] for n in (1, 10))

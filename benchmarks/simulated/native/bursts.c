@@ -77,7 +77,7 @@ void bursts_send(uint32_t host) {
             Item item = {.kind = UNIT, .subject = number, .seq = (uint32_t)first, .ack = (uint32_t)count};
             item.size = (uint32_t)(bytes + (size_t)count * UDP_OVERHEAD) & MOST_ITEM_BYTES;
             item.links = listed_links(flights[number].links, 0, &item.fours), item.serial = (uint32_t)burst.datagram_bytes + UDP_OVERHEAD;
-            all.packets += count;
+            all.packets += count, all.sent_bytes += (int64_t)bytes;
             cross(&item, all.now_s);
         }
     }

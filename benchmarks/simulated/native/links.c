@@ -60,6 +60,7 @@ inline __attribute__((always_inline)) void cross(const Item *item, double now_s)
     if (kept < count) {
         wire->drops += count - kept;
         if (item->kind == DATAGRAM) all.lost_datagrams++;
+        else all.dropped_bytes += LESSER((count - kept) * packet_bytes, (uint32_t)item->size);
         if (item->kind == SEGMENT) tcp_dropped(item->subject);
         if (is_unit) burst_end(item, kept, count - kept, INFINITY);
         if (!kept) return;

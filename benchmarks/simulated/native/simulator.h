@@ -11,6 +11,7 @@ typedef struct {
     double now_s, jitter_s, least_rto_s;
     int64_t events, packets, retransmissions, tail_probes, timeouts, lost_syns, lost_datagrams;
     int64_t connections;
+    int64_t sent_bytes, dropped_bytes; /* of the pumps', with repeats and answers */
     int64_t train_packets; /* the most that travel as one item */
     uint64_t random;
 } State;

@@ -187,6 +187,7 @@ static void transmit(Pipe *pipe, int extra) {
         if ((int)(seq - pipe->una) >= pipe->offer || (pipe->flying >= (int)pipe->cwnd && extra-- <= 0)) break;
         if (one->state == GONE) pipe->gone--, all.retransmissions++, host_repeat(&pipe->socket);
         else pipe->next = seq + 1, fresh = true, all.packets++;
+        all.sent_bytes += one->size;
         one->state = OUT, one->sent = ++pipe->serial, pipe->flying++, pipe->sent_s = all.now_s;
         if (!pipe->timed) pipe->timed = one->sent, pipe->timed_s = all.now_s;
         if (size && size != (seq - first) * MSS) emit(pipe, SEGMENT, first, size), size = 0;

@@ -235,11 +235,11 @@ class Pump(_Handle):
         first_step: int,
         position: int,
         on_error: Callable[[Exception], None] | None = None,
-        job: int = 0,
+        window: int = 0,
     ) -> None:
         """`on_error` hears of a run that has been refused memory, and so will never be whole."""
         self._on_error[group] = on_error
-        native.pump_group(self.address, group, first_step, position, job)
+        native.pump_group(self.address, group, first_step, position, window)
 
     def close_group(self, group: int) -> None:
         self._on_error.pop(group, None)

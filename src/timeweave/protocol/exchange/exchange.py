@@ -41,8 +41,9 @@ class Exchange:
         self.begun: BegunStep | None = None  # the next step to start
         site.steer.meet(roster.membership.members)
         first_step = roster.membership.committed_step + 1
-        job = xxh3_64_intdigest(roster.membership.job.encode())
-        site.world.pump.open_group(roster.id, first_step, roster.me, on_error, job)
+        # If groups with other hosts shared it, a slow host would hold up calls that lack it.
+        window = xxh3_64_intdigest(repr((roster.membership.job, sorted(roster.hosts))).encode())
+        site.world.pump.open_group(roster.id, first_step, roster.me, on_error, window)
 
     def is_ready(self, call: HostCall, version: str, on_ready: Callable[[], None]) -> bool:
         """Whether its step can start without holding this thread. If not, it calls back."""

@@ -5,8 +5,8 @@
  * are lost. Heads tell how far their senders have got. A host that lags behind its group puts up with
  * a longer queue, so the others give way to it, and all end together.
  *
- * Brief steps have no timetable. Each fits the links' queues, but many at once do not, so all of a
- * job's share one flow. If jobs shared it, one job's slow peer would close it for the others.
+ * Brief steps have no timetable. Each fits the links' queues, but many at once do not, so a job's
+ * groups that have the same hosts share one flow for them.
  */
 #include "spray.h"
 
@@ -130,17 +130,30 @@ static bool needs_no_window(const Spray *spray, const Program *program) {
     return (double)program->sent_bytes < CHEAP_BYTES * program->send_count && load_bytes(&spray->prompt) < STEPLESS_BYTES;
 }
 
+/* What the windows that were last used have under way. They are likely to share this host's links. */
+static double briefs_load_bytes(const Spray *spray) {
+    double bytes = 0;
+    int searched = 0;
+    EACH(node, &spray->briefs) {
+        if (searched++ == MOST_SEARCHED) break;
+        bytes += load_bytes(OWNER(node, Flow, node));
+    }
+    return bytes;
+}
+
 /* One that is alone leaves at once, unless the last ones met congestion. */
 static void begin_brief(Pump *pump, const Task *task) {
     Run *run = task->run;
-    Flow *flow = run->flow = flow_among(pump, &pump->spray->briefs, run->group->job);
+    Flow *flow = run->flow = flow_among(pump, &pump->spray->briefs, run->group->window);
     if (!flow->is_brief) flow->is_brief = true, flow->window_bytes = INFINITY;
     flow->users++, flow->least_bytes = pump->spray->given.datagram_bytes;
     if (load_bytes(flow) || !list_empty(&flow->line)) return;
     double whole_bytes = (double)run->program->sent_bytes + (double)sizeof(Header) * run->program->send_count;
     const Path *path = run->net->paths[task->own];
-    double slow_bytes = fmax((MOST_QUEUE_S + 2 * path->latency_s) * path->bytes_per_s, WINDOW_UNITS * flow->least_bytes);
-    flow->window_bytes = fmin(fmin(REOPENING * flow->window_bytes, slow_bytes), fmax(whole_bytes, STEPLESS_BYTES));
+    double trip_bytes = 2 * path->latency_s * path->bytes_per_s; /* that a long path holds with no queue */
+    double room_bytes = fmin(MOST_QUEUE_S * path->bytes_per_s + trip_bytes, fmax(fmax(whole_bytes, STEPLESS_BYTES), trip_bytes));
+    room_bytes = fmax(room_bytes - briefs_load_bytes(pump->spray), WINDOW_UNITS * flow->least_bytes);
+    flow->window_bytes = fmin(REOPENING * flow->window_bytes, room_bytes);
     flow->is_opening = true;
 }
 
@@ -259,8 +272,12 @@ static double blame(Spray *spray, const Message *message) {
 
 void flow_lost(Spray *spray, const Message *message, int bytes) {
     Flow *flow = message->flow;
+    /* What one brief step sends fits any queue. If none shows, the link is lossy, and a smaller window would only crawl. */
+    double shown_s = BLAMED_QUEUE * delay_target_s(spray, message->channel, flow);
+    bool is_lossy = flow->is_brief && region_of(spray, message->channel)->seen_s < shown_s;
+    double least_bytes = is_lossy ? fmin(flow->window_bytes, STEPLESS_BYTES) : flow->least_bytes;
     flow->is_opening = false;
-    flow->window_bytes = fmax(flow->window_bytes - LOSS_CUT * sqrt(flow->slack) * blame(spray, message) * bytes / flow_boldness(flow), flow->least_bytes);
+    flow->window_bytes = fmax(flow->window_bytes - LOSS_CUT * sqrt(flow->slack) * blame(spray, message) * bytes / flow_boldness(flow), least_bytes);
 }
 
 void flow_answered(Spray *spray, Flow *flow, Channel *channel, int bytes, Delay delay) {

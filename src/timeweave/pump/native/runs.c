@@ -25,12 +25,12 @@ static void raise_floor(Pump *pump, Group *group, uint64_t floor) {
     }
 }
 
-void pump_group(Pump *pump, uint64_t id, uint64_t floor, int position, uint64_t job) {
+void pump_group(Pump *pump, uint64_t id, uint64_t floor, int position, uint64_t window) {
     lock(pump);
     Group *group = group_of(pump, id);
     if (!group) {
         group = zeroed(sizeof(Group));
-        group->id = id, group->position = position, group->job = job;
+        group->id = id, group->position = position, group->window = window;
         list_init(&group->node);
         list_init(&group->runs);
         list_init(&group->early);

@@ -277,7 +277,7 @@ struct Flow {
     Node line;  /* Tasks that wait for the window; or if it is brief, Runs, which take turns */
     Node fresh; /* Messages with pieces that have never left */
     Node late;  /* Units that are overdue */
-    uint64_t group; /* or if it is brief, the job */
+    uint64_t group; /* or if it is brief, the `window` that its groups name */
     bool is_brief;
     const Run *run; /* its latest, while that lasts */
     int users;      /* runs and messages */
@@ -336,7 +336,7 @@ struct Spray {
     Node silent;         /* Channels */
     Node cut_short;      /* Partials */
     Flow prompt;         /* with no window: for answers, and for a few brief steps of tiny frames */
-    Node briefs;         /* Flows: one for each job's other brief steps */
+    Node briefs;         /* Flows: for the other brief steps */
     Burst *replies;      /* a ring of receipts, scouts and echoes */
     uint32_t reply_first, reply_count, reply_room;
     Unit **timers;
