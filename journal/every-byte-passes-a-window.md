@@ -24,6 +24,7 @@ Two hosts with 28 groups sent 4.5 to 6 times their payload, and failed calls tha
 - A step that finds the window empty opens it to its own size, but to no more than four times what it was. So a lone step leaves at once as before, unless the last ones met congestion.
 - It opens to at most 0.2 s of a slow path. With 256 KiB, the first round of the simulated case had a queue of 1.8 s and took 1.59 times its bound. With the cap it has 0.3 s, and takes 1.28 times.
 - It opens less by what the host's other such windows have under way. In a simulated mesh of 25 pairs with two groups each, hosts send 1.75 times the payload with this rule, and 2.1 without. With no windows it was 3.6, and with one for the job 1.6.
+- On a long path it opens to what the path holds. From 256 KiB, 32 groups' calls over a round trip of 0.2 s took 3.5 s, and now take 1.2 s. In the simulator, 1.6 times the payload is then sent.
 - Losses with no queue to be seen do not cut it below 256 KiB. Without this rule, four calls over a simulated cable that loses half took 8 to 14 s, and with it 1.6 to 3.5 s.
 - Steps whose frames average under 2 KiB skip the window while under 256 KiB of their kind is in flight. So a barrier waits for no payloads.
 

@@ -13,4 +13,6 @@ So a referee now checks the rules after the runs of `tests/simulated`, whatever 
 | No frame on an avoided link | None | It covers static routes. Behind ECMP switches, only traces keep data off a link, and `test_forbidden_links.py` has those cases |
 | No healthy link is rated slow | Three tests of open bugs, and one at real speed with trains of packets | Marked. Only ratings that last to a run's end count |
 
+Three later tests of short calls are marked too: a mesh of pairs and a long link for their repeats, and a cable that loses half for 560 late bytes.
+
 A mark excuses a rule, and does not demand that it is broken. A run that ends in an error is not judged. This simulator still has no pauses: those are tested in `tests/pump` and `tests/simulation`.

@@ -106,8 +106,6 @@ def test_a_link_whose_drain_is_undone_is_used_before_it_could_be_called_dead():
     simulated(scenario, leaves(3, 2))
 
 
-@still_open("a full port's queue is blamed on the receivers' links", "^rated slow")
-@pytest.mark.breaks("ratings")
 def test_one_host_that_sends_to_all_others_in_turn_gets_no_healthy_link_rated_slow():
     with contest(leaves(3, 3), slowdown=4000) as them:
         pairs = [them.group("all-to-all", (4, peer), 480 << 10) for peer in range(8) if peer != 4]

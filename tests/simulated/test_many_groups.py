@@ -85,8 +85,7 @@ def test_short_calls_fill_a_long_link():
         for _ in range(2):
             ready(scene)
             time_s = max(group.wait_s() for group in [group.start() for group in groups])
-        print("LONG", time_s)
-        assert time_s < 2.5
+        assert time_s < 1.65  # from a window of 256 KiB, it is 1.8 s
 
 
 @pytest.mark.breaks("quiet")  # a few hundred bytes, while the cable still loses half
