@@ -1,7 +1,7 @@
 # What the fixes of 0.8.0 cost on the data path
 
 94b63813 (0.7.0) and 34249bc2 ran in turn, three times each, on an idle machine of 32 cores. The first four rows are `benchmarks.transport`, and the rest are `benchmarks.short_calls 4KiB --gap-ms 0 --turns 3`.
-The later fixes to marks, slewed clocks and many waiting calls are not in these runs.
+The later fixes to marks, slewed clocks, many waiting calls and the windows of short calls are not in these runs.
 
 | | 94b63813 | 34249bc2 |
 |---|---|---|
