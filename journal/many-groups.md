@@ -18,7 +18,7 @@ Beyond it a question may wait 2 s, and a look 1 s. A call near its deadline, or 
 **Result.** With 600 groups, 0.7.0 failed 242 calls in a round of 42 s. With 800, no call fails now. In a simulation, a call among 450 groups took 23,247 lines of Python and takes 6,822.
 
 The budget was not enough behind a slow link. There 400 groups sent five copies of each repeat, and each probed the queue: 33 times their payload in a simulation, and the calls failed.
-While the budget is overdrawn, nothing is now copied or probed. They then send 1.5 times their payload, and take 10.5 s.
+Commit 5286b9c4 copied and probed nothing while the budget was overdrawn. They then sent 1.5 times their payload, and took 10.5 s. It was [undone](bugs/busy-root-with-short-silence-seems-cut-off.md), so this is open. The commit holds a test for it.
 
 **A wrong guess** was that the agent held all of the growth. With its scans gone a round still took 17 to 24 s, and two thirds of each rank's time was its search of all open calls for shared buffers.
 

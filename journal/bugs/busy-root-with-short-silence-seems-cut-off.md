@@ -4,8 +4,10 @@
 
 **How it showed.** With `silence_s=2` and agents that were short of processor time, a first call among 32 simulated hosts failed on 5 of 12 seeds.
 
-**Cause.** A fix for [many groups](../many-groups.md), 5286b9c4, sends orders by one way only while the host is behind with its chores. A busy root of one group can be behind too. Taking that part out alone made all 12 seeds pass. Why the copies matter there was not traced.
+**Cause.** A fix for [many groups](../many-groups.md), 5286b9c4, sent no copies or probes while the host was behind with its chores. Without that commit all 12 seeds pass. How it leads to the failure was not traced.
 
-**Fix.** A group with a shorter limit than the default still sends its copies. Hundreds of such groups can therefore still fill a slow link with them.
+**Fix.** The commit is undone, with its two tests. Hundreds of groups can again fill a slow link with their own messages.
+
+**Failed try.** 2db44994 kept the copies of orders in groups with a short limit. The same five seeds failed.
 
 **Test.** `test_a_short_limit_on_silence_spares_hosts_that_are_only_busy`, unchanged.

@@ -14,7 +14,6 @@ def test_lost_large_probes_show_a_cut_only_if_the_queue_has_room_for_their_bytes
     fabric.describe.return_value = Mock(rate_bytes_per_s=1e6, round_trip_s=0.001)
     context, step = Mock(), Mock(unanswered_paths=lambda _: [(0, 1)], fabric=fabric)
     context.roster, context.site.serials = Mock(me=0, hosts=("a", "b", "c")), count()
-    context.clock.chores.are_behind = False
     cuts = Cuts(context)
 
     def post(_, probe):

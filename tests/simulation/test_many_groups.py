@@ -5,9 +5,6 @@ from __future__ import annotations
 import sys
 from collections import Counter
 
-import pytest
-
-from tests.simulation.hashing import HashedHost
 from tests.simulation.job import Controller, Job, Version
 from tests.simulation.leases import under_spines
 from tests.simulation.network import Network
@@ -15,11 +12,10 @@ from timeweave.plan.api import plan_fallback
 from timeweave.protocol.agree.messages import Status, Summons
 
 
-def groups_of(count: int, host_type: type | None = None) -> list[Job]:
+def groups_of(count: int) -> list[Job]:
     """Each has made one call, and makes the next when it is told to."""
     workload = under_spines("all-to-all", (1, 1, 1))
-    controller = Controller(Version(plan_fallback(workload)[0], "v"))
-    network = Network(workload.topology, 1, controller, host_type)
+    network = Network(workload.topology, 1, Controller(Version(plan_fallback(workload)[0], "v")))
     jobs = [Job(network, 9, lambda _: 1, group=f"world/0.{number}") for number in range(count)]
     for client in (client for job in jobs for client in job.clients):
         client._call_soon = lambda: None
@@ -81,17 +77,4 @@ def test_groups_that_wait_for_a_late_rank_ask_less_often_if_they_are_many():
     assert len(questions) < 5 * len(jobs)  # alone, a group asks 8 times
     call(jobs, range(2, 3))
     network.run(network.now + 1)
-    assert all(client.number == 2 for job in jobs for client in job.clients)
-
-
-@pytest.mark.parametrize("trunk", [3, 4])
-def test_a_dead_trunk_costs_them_only_time_though_they_send_no_copies(trunk):
-    jobs = groups_of(200, HashedHost)
-    network = jobs[0].network
-    call(jobs, range(2))
-    network.run(network.now + 0.5)
-    network.factor[2 * trunk] = network.factor[2 * trunk + 1] = 0
-    call(jobs, range(2, 3))
-    network.run(network.now + 8, lambda: all(job.clients[1].number == 2 for job in jobs))
-    network.run(network.now + 2)
     assert all(client.number == 2 for job in jobs for client in job.clients)

@@ -21,11 +21,6 @@ class Chores:
         now_s = self._now()
         self._paid_s = min(max(self._paid_s, now_s - BURST_S) + CHORE_S, now_s + LONGEST_WAIT_S)
 
-    @property
-    def are_behind(self) -> bool:
-        """Then an answer is more likely late than lost, and copies would only delay it further."""
-        return self._paid_s > self._now()
-
     def wait_s(self, usual_s: float, most_s: float = LONGEST_WAIT_S) -> float:
         """Until a group's next one. It is the usual time unless the host has too many."""
         return max(usual_s, min(self._paid_s - self._now(), most_s))

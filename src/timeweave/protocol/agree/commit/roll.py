@@ -11,7 +11,6 @@ from statistics import median_low
 import msgspec
 
 from timeweave.model.cause import Cause
-from timeweave.model.membership import SILENCE_S
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.deadline.reasons import is_surely_silent, lost_ranks, so_far
@@ -178,10 +177,6 @@ class Roll:
     def _post(self, positions: list[int], orders: Orders) -> None:
         site, now = self._context.site, self._context.now()
         peers = [self._peers[position] for position in positions]
-        # A short limit on silence leaves no time to find out that one way has lost the orders.
-        if self._context.clock.chores.are_behind and self._context.silence_s >= SILENCE_S:
-            site.post_all(filter(None, (peer.way for peer in peers)), orders)
-            return
         if orders.reminder is Reminder.COPY:
             ways = [peer.other_way() or peer.way for peer in peers]
         else:

@@ -75,8 +75,7 @@ class Uplink:
         if not (root := self.root):
             return []
         ways = [root.way]
-        is_doubted = self.awaited or self.wary or self._context.now() < self.copies_s
-        if is_doubted and not self._context.clock.chores.are_behind:
+        if self.awaited or self.wary or self._context.now() < self.copies_s:
             ways.append(root.other_way())
             ways += root.further_ways() if self._context.may_copy or self.awaited else ()
         return [way for way in ways if way]
@@ -183,7 +182,7 @@ class Uplink:
         root, round_trip_s = self.root, self.root.round_trip_s if self.root else 0.0
         wait_s = timing.URGENT_PING_WAIT_S + 2 * round_trip_s
         is_unanswered = self._asked_s < inf and not self._context.fabric.knows_routes
-        is_early = self._retry_s < self.gap_s and not chores.are_behind  # so it may be a loss
+        is_early = self._retry_s < self.gap_s and not chores.wait_s(0)  # so it may be a loss
         self.awaited |= is_unanswered or (is_early and self._context.may_copy)
         self._ask()
         if root and self._context.now() > max(self._asked_s, root.answered_s) + wait_s:

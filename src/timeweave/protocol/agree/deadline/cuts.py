@@ -117,12 +117,7 @@ class Cuts:
         large_s = {p: deaf[p].large.unproven_s(for_s, now) for p, for_s in deaf_s.items()}
         doubted = _longest(small_s, timing.WARN_S, PROBED_PEERS)
         padded = _longest(large_s, LARGE_AFTER_S, 1)
-        # Hundreds of groups' probes would fill the queues that they ask about.
-        if (
-            (doubted or padded)
-            and now >= self._next_s
-            and not self._context.clock.chores.are_behind
-        ):
+        if (doubted or padded) and now >= self._next_s:
             self._next_s = now
             for peer in sorted(doubted | padded):
                 self._probe(step, peer, now, peer in padded)
